@@ -2,10 +2,11 @@
 //!
 //! JSON and CSV with numbers in them compress to short sequences, on which libzstd mostly waits for tables and mispredicts
 //! branches. So a frame goes to our own decoder if it ends in a checksum, which would show a mistake of ours, and if the
-//! processor has AVX2. Any other frame goes to libzstd. `journal/a-zstd-decoder.md` has the figures.
+//! processor has AVX2. Any other frame goes to libzstd. `journal/a-zstd-decoder.md` has the figures, and
+//! `journal/sixteen-blocks-at-once.md` those with AVX-512.
 //!
-//! Invariant: every access is checked or masked. The only unsafe code is a prefetch, and three calls that follow the detection of
-//! the processor's features.
+//! Invariant: every access is checked, masked or clamped. The only unsafe code is a prefetch, two gathers, casts between arrays
+//! and vectors, a hint without instructions, and the calls that follow the detection of the processor's features.
 
 #[cfg(target_arch = "x86_64")]
 mod own;
@@ -34,7 +35,8 @@ impl Decoder {
         })
     }
 
-    /// Returns the bytes read and written. Both are zero only when more input is needed.
+    /// Returns the bytes read and written. Both are zero only when more input is needed. It may look at more than it reads,
+    /// so the next call's input must go on from there.
     pub fn run(&mut self, input: &[u8], output: &mut [u8]) -> io::Result<(usize, usize)> {
         #[cfg(target_arch = "x86_64")]
         if !self.is_inside_library

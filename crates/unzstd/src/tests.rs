@@ -11,6 +11,9 @@ use crate::Decoder;
 /// Longer than any header.
 const HEADER_BYTES: usize = 18;
 
+#[cfg(target_arch = "x86_64")]
+thread_local!(pub static BLOCKS_FROM_LANES: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
+
 fn seeds(usual: u64) -> Range<u64> {
     let Ok(seeds) = std::env::var("FUZZ_SEEDS") else { return 0..usual };
     let (from, to) = seeds.split_once("..").unwrap();
@@ -155,6 +158,21 @@ fn a_frame_without_a_checksum_goes_to_libzstd() {
     assert!(decompress(random, &mut eager(), &frame).unwrap() == (text, true));
 }
 
+fn damaged(random: &mut StdRng, frame: &[u8]) -> Vec<u8> {
+    let mut damaged = frame.to_vec();
+    // The tables are near the start. The first five bytes stay, since they say that there is a checksum.
+    let at = 5 + (up_to_bits(random, 18) - 1) % (frame.len() - 5);
+    let end = frame.len().min(at + up_to_bits(random, 10));
+    match random.random_range(0..6) {
+        0 => damaged.truncate(at),
+        1 => damaged[at..end].fill(*[0, 255].choose(random).unwrap()),
+        2 => random.fill(&mut damaged[at..end]),
+        3 => drop(damaged.drain(at..end)),
+        _ => damaged[at] ^= 1 << random.random_range(0..8),
+    }
+    damaged
+}
+
 #[test]
 fn damage_gives_an_error_or_the_right_text() {
     for seed in seeds(400) {
@@ -162,20 +180,64 @@ fn damage_gives_an_error_or_the_right_text() {
         let text = text(random, 18);
         let frame = compress(random, &text, true);
         for _ in 0..50 {
-            let mut damaged = frame.clone();
-            // The tables are near the start. The first five bytes stay, since they say that there is a checksum.
-            let at = 5 + (up_to_bits(random, 18) - 1) % (frame.len() - 5);
-            let end = frame.len().min(at + up_to_bits(random, 10));
-            match random.random_range(0..6) {
-                0 => damaged.truncate(at),
-                1 => damaged[at..end].fill(*[0, 255].choose(random).unwrap()),
-                2 => random.fill(&mut damaged[at..end]),
-                3 => drop(damaged.drain(at..end)),
-                _ => damaged[at] ^= 1 << random.random_range(0..8),
-            }
+            let damaged = damaged(random, &frame);
             if let Ok((found, _)) = decompress(random, &mut eager(), &damaged) {
                 assert!(found == text, "seed {seed}");
             }
         }
     }
+}
+
+/// Most sequences are short. A few have long literals and a long match from far back, and so take more bits than one load gives,
+/// or are too long for a lane.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn blocks_that_are_decoded_side_by_side_give_the_right_text_or_an_error() {
+    for seed in seeds(40) {
+        let (random, mut text) = (&mut StdRng::seed_from_u64(seed), Vec::new());
+        while text.len() < 3 << 20 {
+            writeln!(text, r#"{{"id":{},"value":{}}}"#, text.len(), up_to_bits(random, 30)).unwrap();
+            if random.random_bool(0.002) {
+                let (start, length) = (random.random_range(0..text.len()), up_to_bits(random, 17));
+                text.extend((0..up_to_bits(random, 15)).map(|_| random.random::<u8>()));
+                text.extend_from_within(start..text.len().min(start + length));
+            }
+        }
+        let frame = compress(random, &text, true);
+        assert!(decompress(random, &mut eager(), &frame).unwrap().0 == text, "seed {seed}");
+        for _ in 0..20 {
+            let damaged = damaged(random, &frame);
+            assert!(decompress(random, &mut eager(), &damaged).ok().is_none_or(|found| found.0 == text), "seed {seed}");
+        }
+    }
+    assert_eq!(BLOCKS_FROM_LANES.get() > 0, crate::own::processor::Vectors::detect().gather_quickly());
+}
+
+/// A block that the lanes get wrong mostly goes the other way, which the other tests would not notice.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn the_lanes_take_every_block_of_plain_records() {
+    const BLOCKS: usize = 32;
+    let (random, mut text) = (&mut StdRng::seed_from_u64(0), Vec::new());
+    while text.len() < BLOCKS << 17 {
+        writeln!(text, r#"{{"id":{},"value":{}}}"#, text.len(), up_to_bits(random, 30)).unwrap();
+        if random.random_bool(0.0005) {
+            let start = random.random_range(0..text.len());
+            text.extend((0..5000).map(|_| random.random::<u8>()));
+            text.extend_from_within(start..start + 5000);
+        }
+    }
+    let mut encoder = zstd::Encoder::new(Vec::new(), 3).unwrap();
+    encoder.include_checksum(true).unwrap();
+    for block in text.chunks(100_000).take(BLOCKS) {
+        encoder.write_all(block).and_then(|()| encoder.flush()).unwrap();
+    }
+    let (frame, mut decoder, mut buffer, mut read) = (encoder.finish().unwrap(), eager(), vec![0; 1 << 17], 0);
+    while read < frame.len() {
+        read += decoder.run(&frame[read..], &mut buffer).unwrap().0;
+    }
+    assert_eq!(
+        BLOCKS_FROM_LANES.get(),
+        if crate::own::processor::Vectors::detect().gather_quickly() { BLOCKS } else { 0 }
+    );
 }

@@ -48,7 +48,7 @@ impl<'a> Backward<'a> {
     }
 
     /// Where the stream starts in the block that it is a part of, in bits.
-    pub fn first_bit_in(&self, block: &Room) -> usize {
+    pub fn first_bit_in(&self, block: &[u8]) -> usize {
         8 * (self.bytes.as_ptr().addr() - block.as_ptr().addr())
     }
 }

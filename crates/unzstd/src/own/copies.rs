@@ -2,15 +2,19 @@
 
 use std::arch::x86_64::*;
 
-use super::bits::{Room, load};
+use super::bits::{BLOCK, ROOM, Room, load};
+use super::frame::Ring;
+use super::processor::prefetch;
 use super::states::Entry;
 
 pub const BATCH: usize = 256;
 /// The loop copies this many bytes of literals and of a match, whatever their lengths.
-pub const QUICK_LITERALS: usize = 16;
-pub const QUICK_MATCH: usize = 64;
+const QUICK_LITERALS: usize = 16;
+const QUICK_MATCH: usize = 64;
 /// A match is prefetched so many sequences before it is copied.
-pub const AHEAD: usize = 16;
+const AHEAD: usize = 16;
+/// A quick copy lies within so many bytes of its batch's start. So 16 bits give its place, which then needs no check.
+pub const NEAR: usize = 1 << 16;
 
 /// For each choice of an offset, where the three recent ones then come from. The fourth is the sequence's own. The choices are
 /// a new offset, each of the recent ones, and one less than the latest.
@@ -42,23 +46,49 @@ pub struct Decoded {
     pub words: [[u32; 2]; BATCH],
 }
 
-#[repr(C)]
+#[repr(C, align(64))]
 pub struct Copies {
     /// The lengths of each sequence's literals and its match.
     pub copied: [u32; BATCH],
-    matched: [u32; BATCH],
-    offsets: [u32; BATCH],
-    /// Where its literals go, and where its match comes from. That is the largest number if it needs care.
-    pub targets: [u32; BATCH],
-    pub sources: [u32; BATCH + AHEAD],
+    pub matched: [u32; BATCH],
+    pub offsets: [u32; BATCH],
+    /// The sums of each kind of length, up to and including each sequence's.
+    pub all_copied: [u32; BATCH],
+    pub all_matched: [u32; BATCH],
+    /// Where its literals come from and go, and where its match goes, all counted from the batch's start.
+    literals: [u32; BATCH],
+    targets: [u32; BATCH],
+    match_targets: [u32; BATCH],
+    /// Where in the ring its match comes from. That is the largest number if it needs care.
+    sources: [u32; BATCH + AHEAD],
     choices: [u8; BATCH],
-    recent: [u32; 3],
+    pub recent: [u32; 3],
+}
+
+/// Where a batch begins, in the ring and among its block's literals.
+#[derive(Clone, Copy)]
+pub struct Start {
+    pub text: usize,
+    pub literal: usize,
 }
 
 impl Default for Copies {
     fn default() -> Self {
-        let [copied, matched, offsets, targets] = [[0; _]; _];
-        Self { copied, matched, offsets, targets, sources: [0; _], choices: [0; _], recent: FIRST_OFFSETS }
+        let [copied, matched, offsets, all_copied, all_matched, literals, targets, match_targets] = [[0; _]; _];
+        let (sources, choices, recent) = ([0; _], [0; _], FIRST_OFFSETS);
+        Self {
+            copied,
+            matched,
+            offsets,
+            all_copied,
+            all_matched,
+            literals,
+            targets,
+            match_targets,
+            sources,
+            choices,
+            recent,
+        }
     }
 }
 
@@ -67,10 +97,9 @@ impl Copies {
         self.recent = FIRST_OFFSETS;
     }
 
-    /// Takes a batch. Returns its bytes of literals and of matches, and its largest offset.
+    /// Takes a batch's lengths and own offsets.
     #[inline(always)]
-    pub fn expand(&mut self, batch: &Decoded, size: usize) -> (usize, usize, usize) {
-        let (mut all_copied, mut all_matched, mut farthest) = (0u32, 0u32, 3);
+    pub fn expand(&mut self, batch: &Decoded, size: usize) {
         for index in 0..size.min(BATCH) {
             let [ll, of, ml] = [batch.entries[0][index], batch.entries[1][index], batch.entries[2][index]];
             let length = |entry: Entry, word: u32| {
@@ -84,9 +113,7 @@ impl Copies {
             let choice = if code > 3 { 0 } else { code + u32::from(copied == 0) };
             (self.copied[index], self.matched[index]) = (copied, matched);
             (self.choices[index], self.offsets[index]) = (choice as u8, code.wrapping_sub(3));
-            (all_copied, all_matched, farthest) = (all_copied + copied, all_matched + matched, farthest.max(code));
         }
-        (all_copied as usize, all_matched as usize, farthest as usize - 3)
     }
 
     /// Replaces the sequences' own offsets by those that they use.
@@ -123,48 +150,70 @@ impl Copies {
         self.recent = one_by_one(last_offsets, last_choices, lanes(both));
     }
 
-    /// Finds the targets and the sources of a batch whose text begins at `start`.
     #[target_feature(enable = "avx2,bmi1,bmi2")]
     #[inline(never)]
-    pub fn place(&mut self, size: usize, start: u32, lap: u32) {
-        let [literals, matches, lap, mut start] =
-            [QUICK_LITERALS as u32, QUICK_MATCH as u32, lap, start].map(|it| vector([it; 8]));
-        for at in 0..size.min(BATCH).div_ceil(8) {
-            let [copied, matched, offsets] =
-                [&self.copied, &self.matched, &self.offsets].map(|all| vector(all.as_chunks().0[at]));
-            let lengths = _mm256_add_epi32(copied, matched);
-            let sums = _mm256_add_epi32(lengths, _mm256_slli_si256::<4>(lengths));
-            let sums = _mm256_add_epi32(sums, _mm256_slli_si256::<8>(sums));
-            let halves = _mm256_shuffle_epi32::<0xff>(sums);
-            let sums = _mm256_add_epi32(sums, _mm256_permute2x128_si256::<8>(halves, halves));
-            let ends = _mm256_add_epi32(start, sums);
-            start = _mm256_add_epi32(start, _mm256_permutevar8x32_epi32(sums, vector([7; 8])));
-
-            let source_ends = _mm256_sub_epi32(ends, offsets);
-            let sources = _mm256_sub_epi32(source_ends, matched);
-            let in_last_lap = _mm256_srai_epi32::<31>(sources);
-            let spans_laps = _mm256_and_si256(in_last_lap, _mm256_cmpgt_epi32(source_ends, _mm256_setzero_si256()));
-            let is_long = _mm256_or_si256(_mm256_cmpgt_epi32(copied, literals), _mm256_cmpgt_epi32(matched, matches));
-            let needs_care =
-                _mm256_or_si256(_mm256_or_si256(is_long, spans_laps), _mm256_cmpgt_epi32(matched, offsets));
-            let sources = _mm256_add_epi32(sources, _mm256_and_si256(in_last_lap, lap));
-            self.targets.as_chunks_mut().0[at] = lanes(_mm256_sub_epi32(ends, lengths));
-            self.sources.as_chunks_mut().0[at] = lanes(_mm256_or_si256(sources, needs_care));
+    pub fn sum_lengths(&mut self, size: usize) {
+        for (lengths, all) in [(&self.copied, &mut self.all_copied), (&self.matched, &mut self.all_matched)] {
+            let mut before = _mm256_setzero_si256();
+            for (&lengths, all) in lengths.as_chunks().0.iter().zip(all.as_chunks_mut().0).take(size.div_ceil(8)) {
+                let sums = _mm256_add_epi32(vector(lengths), _mm256_slli_si256::<4>(vector(lengths)));
+                let sums = _mm256_add_epi32(sums, _mm256_slli_si256::<8>(sums));
+                let halves = _mm256_shuffle_epi32::<0xff>(sums);
+                let sums = _mm256_add_epi32(sums, _mm256_permute2x128_si256::<8>(halves, halves));
+                *all = lanes(_mm256_add_epi32(before, sums));
+                before = _mm256_add_epi32(before, _mm256_permutevar8x32_epi32(sums, vector([7; 8])));
+            }
         }
     }
 
-    /// Copies a sequence that is long, overlaps itself, or runs over the end of the last lap. Returns its bytes of literals.
+    /// Finds the targets and the sources of a batch, and returns where the next begins. Only if it does may the batch be copied:
+    /// it does not if that would take more than the `held` literals, make too large a block, or reach beyond the window.
     #[inline(always)]
-    pub fn make_slowly(
-        &self,
-        index: usize,
-        literals: &Room,
-        literal: usize,
-        ring: &mut [u8],
-        lap: usize,
-    ) -> Option<usize> {
-        let [copied, matched, mut offset, target] =
-            [&self.copied, &self.matched, &self.offsets, &self.targets].map(|all| all[index] as usize);
+    pub fn place(&mut self, size: usize, start: Start, held: usize, ring: &Ring) -> Option<Start> {
+        let (size, mut farthest, lap) = (size.min(BATCH), 0, ring.lap as u32);
+        for index in 0..size {
+            let (copied, matched, offset) = (self.copied[index], self.matched[index], self.offsets[index]);
+            let target = (self.all_copied[index] + self.all_matched[index]).wrapping_sub(matched);
+            let source = (start.text as u32).wrapping_add(target).wrapping_sub(offset).cast_signed();
+            let spans_laps = (source < 0) & (source.wrapping_add_unsigned(matched) > 0);
+            let is_long = (copied > QUICK_LITERALS as u32) | (matched > QUICK_MATCH as u32);
+            let needs_care = is_long | spans_laps | (matched > offset) | (target >= NEAR as u32);
+            let source = source.cast_unsigned().wrapping_add(if source < 0 { lap } else { 0 });
+            self.literals[index] = self.all_copied[index].wrapping_sub(copied);
+            (self.targets[index], self.match_targets[index]) = (target.wrapping_sub(copied), target);
+            (self.sources[index], farthest) = (if needs_care { u32::MAX } else { source }, farthest.max(offset));
+        }
+        let [copied, matched] =
+            [&self.all_copied, &self.all_matched].map(|all| all[..size].last().map_or(0, |&it| it as usize));
+        let next = Start { text: start.text + copied + matched, literal: start.literal + copied };
+        (next.literal <= held && next.text - ring.end <= BLOCK && farthest as usize <= ring.window).then_some(next)
+    }
+
+    /// Copies a sequence at a fixed width, unless it needs care.
+    #[inline(always)]
+    pub fn make_quickly(&self, index: usize, start: Start, literals: &Room, ring: &mut [u8]) -> Option<()> {
+        const TEXT_AHEAD: usize = 1024;
+        let near = |places: &[u32; BATCH]| places[index] as usize % NEAR;
+        let (from, later) = (self.sources[index] as usize, self.sources[index + AHEAD] as usize);
+        (from <= ring.len().checked_sub(QUICK_MATCH)?).then_some(())?;
+        prefetch(ring, later);
+        prefetch(ring, later + QUICK_MATCH - 1);
+        let (literals, text) =
+            (&literals[start.literal % ROOM..][..NEAR + QUICK_LITERALS], &mut ring[start.text..][..NEAR + QUICK_MATCH]);
+        prefetch(text, near(&self.targets) + TEXT_AHEAD);
+        text[near(&self.targets)..][..QUICK_LITERALS]
+            .copy_from_slice(&literals[near(&self.literals)..][..QUICK_LITERALS]);
+        let matched: [u8; QUICK_MATCH] = *ring[from..from + QUICK_MATCH].first_chunk()?;
+        ring[start.text..][..NEAR + QUICK_MATCH][near(&self.match_targets)..][..QUICK_MATCH].copy_from_slice(&matched);
+        Some(())
+    }
+
+    /// Copies a sequence that is long, overlaps itself, or runs over the end of the last lap.
+    #[inline(always)]
+    pub fn make_slowly(&self, index: usize, start: Start, literals: &Room, ring: &mut [u8], lap: usize) -> Option<()> {
+        let [copied, matched, mut offset, literal, target] =
+            [&self.copied, &self.matched, &self.offsets, &self.literals, &self.targets].map(|all| all[index] as usize);
+        let (literal, target) = (start.literal + literal, start.text + target);
         for done in (0..copied).step_by(32) {
             ring.get_mut(target + done..target + done + 32)?.copy_from_slice(&load::<32>(literals, literal + done));
         }
@@ -178,7 +227,7 @@ impl Copies {
             out += offset.min(32);
             offset *= if offset < 32 { 2 } else { 1 };
         }
-        Some(copied)
+        Some(())
     }
 }
 
@@ -189,18 +238,14 @@ fn copy<const BYTES: usize>(ring: &mut [u8], from: usize, to: usize) -> Option<(
     Some(())
 }
 
-#[target_feature(enable = "avx2")]
-#[inline]
+#[inline(always)]
 fn vector(lanes: [u32; 8]) -> __m256i {
-    let [a, b, c, d, e, f, g, h] = lanes.map(u32::cast_signed);
-    _mm256_setr_epi32(a, b, c, d, e, f, g, h)
+    // SAFETY: both types are 32 bytes of any value.
+    unsafe { std::mem::transmute(lanes) }
 }
 
-#[target_feature(enable = "avx2")]
-#[inline]
+#[inline(always)]
 fn lanes(vector: __m256i) -> [u32; 8] {
-    macro_rules! each {
-        ($($lane:literal)*) => { [$(_mm256_extract_epi32::<$lane>(vector) as u32),*] };
-    }
-    each!(0 1 2 3 4 5 6 7)
+    // SAFETY: as above.
+    unsafe { std::mem::transmute(vector) }
 }

@@ -1,11 +1,10 @@
 //! One frame: its header, its blocks and its checksum (RFC 8878, 3.1.1).
 
-use std::hash::Hasher;
 use std::ops::Range;
 
-use twox_hash::XxHash64;
-
 use super::bits::{BLOCK, Room, SLACK, little, new_room};
+use super::checksum::Checksum;
+use super::copies::NEAR;
 use super::literals::Literals;
 use super::sequences::{LEAD, Sequences};
 
@@ -45,12 +44,25 @@ pub struct Ring {
     /// Where the previous lap ended, and where this one does so far.
     pub lap: usize,
     pub end: usize,
+    /// It has been given the text up to `summed`.
+    pub checksum: Checksum,
+    pub summed: usize,
 }
 
 impl Ring {
     /// Copies of a fixed width write beyond the text, and must not reach what is still in the window.
+    fn shortest_lap(&self) -> usize {
+        self.window + 2 * SLACK
+    }
+
     fn is_due_for_a_lap(&self) -> bool {
-        self.end >= self.window + 2 * SLACK
+        self.end >= self.shortest_lap()
+    }
+
+    /// The text from `start` on moves to the new lap.
+    fn begin_lap(&mut self, start: usize) {
+        self.bytes.copy_within(start..self.end, 0);
+        (self.lap, self.end, self.summed) = (start, self.end - start, self.summed - start);
     }
 
     fn extend(&mut self, count: usize) -> &mut [u8] {
@@ -74,6 +86,26 @@ enum Expect {
     Nothing,
 }
 
+impl Expect {
+    fn block(header: &[u8]) -> Option<Self> {
+        let kind = *[Kind::Raw, Kind::Repeated, Kind::Compressed].get(usize::from(header[0] >> 1 & 3))?;
+        let (size, is_last) = (little(header) as usize >> 3, header[0] & 1 == 1);
+        (size <= BLOCK).then_some(Self::Block { kind, size, is_last })
+    }
+}
+
+/// The frame's next blocks, as long as they are compressed and all of each is in `input`.
+pub fn compressed_blocks(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let Expect::Block { kind: Kind::Compressed, size, is_last } = Expect::block(input.split_off(..3)?)? else {
+            return None;
+        };
+        let block = input.split_off(..size)?;
+        input = if is_last { &[] } else { input };
+        Some(block)
+    })
+}
+
 pub struct Frame {
     expect: Expect,
     /// The `filled` bytes that have come of what is expected, after [`LEAD`] others.
@@ -82,7 +114,6 @@ pub struct Frame {
     ring: Ring,
     /// The ring's text has been handed out up to here.
     taken: usize,
-    hash: XxHash64,
     content_bytes: Option<u64>,
     literals: Literals,
     sequences: Sequences,
@@ -96,7 +127,6 @@ impl Default for Frame {
             filled: 0,
             ring: Ring::default(),
             taken: 0,
-            hash: XxHash64::with_seed(0),
             content_bytes: None,
             literals: Literals::default(),
             sequences: Sequences::default(),
@@ -107,10 +137,10 @@ impl Default for Frame {
 impl Frame {
     pub fn begin(&mut self, header: &Header) {
         let mut bytes = std::mem::take(&mut self.ring.bytes);
-        bytes.resize(bytes.len().max(header.window + BLOCK + 4 * SLACK), 0);
-        self.ring = Ring { bytes, window: header.window, lap: 0, end: 0 };
+        bytes.resize(bytes.len().max(header.window + BLOCK + NEAR + 4 * SLACK), 0);
+        self.ring = Ring { bytes, window: header.window, ..Ring::default() };
         (self.expect, self.filled, self.taken) = (Expect::BlockHeader, 0, 0);
-        (self.hash, self.content_bytes) = (XxHash64::with_seed(0), header.content_bytes);
+        self.content_bytes = header.content_bytes;
         self.literals.forget();
         self.sequences.forget();
     }
@@ -135,6 +165,14 @@ impl Frame {
 
     /// See [`Decoder::run_in_place`](crate::Decoder::run_in_place). Returns `None` if the frame is corrupt.
     pub fn run_in_place(&mut self, input: &[u8], kept: usize, wanted: usize) -> Option<(usize, Option<Range<usize>>)> {
+        // The next lap may begin with the end of this one, unless it could then reach the text that was given out.
+        if let Some(start) = self.taken.checked_sub(kept)
+            && start >= self.ring.shortest_lap().max(kept + wanted + BLOCK + SLACK)
+            && self.taken + wanted > self.ring.end
+        {
+            self.ring.begin_lap(start);
+            self.taken = kept;
+        }
         let (start, end) = (self.taken.checked_sub(kept), self.taken + wanted);
         let has_blocks = |frame: &Self| matches!(frame.expect, Expect::BlockHeader | Expect::Block { .. });
         let read = self.decode_while(input, |it| it.ring.end < end && has_blocks(it) && !it.ring.is_due_for_a_lap())?;
@@ -151,6 +189,9 @@ impl Frame {
     fn decode_while(&mut self, input: &[u8], goes_on: impl Fn(&Self) -> bool) -> Option<usize> {
         let mut read = 0;
         while goes_on(self) {
+            if self.expect == Expect::BlockHeader && self.filled == 0 {
+                self.sequences.look_ahead(&input[read..]);
+            }
             let missing = self.expected_bytes() - self.filled;
             let part = &input[read..input.len().min(read + missing)];
             self.pending[LEAD + self.filled..][..part.len()].copy_from_slice(part);
@@ -177,14 +218,11 @@ impl Frame {
     fn step(&mut self) -> Option<Expect> {
         let (mut bytes, ring) = (&self.pending[LEAD..][..self.filled], &mut self.ring);
         match self.expect {
-            Expect::BlockHeader => {
-                let kind = *[Kind::Raw, Kind::Repeated, Kind::Compressed].get(usize::from(bytes[0] >> 1 & 3))?;
-                let (size, is_last) = (little(bytes) as usize >> 3, bytes[0] & 1 == 1);
-                (size <= BLOCK).then_some(Expect::Block { kind, size, is_last })
-            }
+            Expect::BlockHeader => Expect::block(bytes),
             Expect::Block { kind, size, is_last } => {
                 if ring.is_due_for_a_lap() {
-                    (ring.lap, ring.end, self.taken) = (ring.end, 0, 0);
+                    ring.begin_lap(ring.end);
+                    self.taken = 0;
                 }
                 let start = ring.end;
                 match kind {
@@ -197,12 +235,13 @@ impl Frame {
                         ring.extend(count - used).copy_from_slice(&self.literals.bytes[used..count]);
                     }
                 }
-                self.hash.write(&ring.bytes[start..ring.end]);
+                ring.checksum.write(&ring.bytes[ring.summed..ring.end]);
+                ring.summed = ring.end;
                 Some(if is_last { Expect::Checksum } else { Expect::BlockHeader })
             }
             Expect::Checksum | Expect::Nothing => {
-                let has_its_size = self.content_bytes.is_none_or(|bytes| bytes == self.hash.total_len());
-                (has_its_size && self.hash.finish() as u32 == little(bytes) as u32).then_some(Expect::Nothing)
+                let has_its_size = self.content_bytes.is_none_or(|bytes| bytes == ring.checksum.bytes);
+                (has_its_size && ring.checksum.finish() as u32 == little(bytes) as u32).then_some(Expect::Nothing)
             }
         }
     }

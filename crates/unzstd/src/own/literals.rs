@@ -12,6 +12,34 @@ const CODES: usize = 1 << CODE_BITS;
 /// So many look-ups fit in the 56 bits that one load gives.
 const LOOK_UPS: usize = 5;
 
+const RAW: u8 = 0;
+const REPEATED: u8 = 1;
+const WITH_NEW_CODES: u8 = 2;
+
+/// The first part of a compressed block.
+pub struct Section<'a> {
+    kind: u8,
+    format: usize,
+    /// How many literals the body stands for.
+    size: usize,
+    body: &'a [u8],
+}
+
+impl<'a> Section<'a> {
+    pub fn split_off(bytes: &mut &'a [u8]) -> Option<Self> {
+        let (kind, format) = (bytes.first()? & 3, usize::from(bytes[0] >> 2 & 3));
+        let (size, body_bytes) = if let RAW | REPEATED = kind {
+            let size = little(bytes.split_off(..[1, 2, 1, 3][format])?) as usize >> [3, 4, 3, 4][format];
+            (size, if kind == RAW { size } else { 1 })
+        } else {
+            let (sizes, width) =
+                (little(bytes.split_off(..[3, 3, 4, 5][format])?) as usize >> 4, [10, 10, 14, 18][format]);
+            (sizes & ((1 << width) - 1), sizes >> width)
+        };
+        Some(Self { kind, format, size, body: bytes.split_off(..body_bytes)? })
+    }
+}
+
 pub struct Literals {
     pub bytes: Box<Room>,
     /// For each 11 bits, the first symbol and the length of its code.
@@ -34,21 +62,15 @@ impl Literals {
 
     /// Takes the literals off `bytes`, which are a part of `block`, and returns their number.
     pub fn read(&mut self, block: &Room, bytes: &mut &[u8]) -> Option<usize> {
-        const RAW: u8 = 0;
-        const REPEATED: u8 = 1;
-        const WITH_NEW_CODES: u8 = 2;
-        let (kind, format) = (bytes.first()? & 3, usize::from(bytes[0] >> 2 & 3));
+        let Section { kind, format, size, mut body } = Section::split_off(bytes)?;
         if let RAW | REPEATED = kind {
-            let size = little(bytes.split_off(..[1, 2, 1, 3][format])?) as usize >> [3, 4, 3, 4][format];
             let literals = self.bytes[..BLOCK].get_mut(..size)?;
             match kind {
-                RAW => literals.copy_from_slice(bytes.split_off(..size)?),
-                _ => literals.fill(*bytes.split_off_first()?),
+                RAW => literals.copy_from_slice(body),
+                _ => literals.fill(body[0]),
             }
             return Some(size);
         }
-        let (sizes, width) = (little(bytes.split_off(..[3, 3, 4, 5][format])?) as usize >> 4, [10, 10, 14, 18][format]);
-        let (size, mut body) = (sizes & ((1 << width) - 1), bytes.split_off(..sizes >> width)?);
         if kind == WITH_NEW_CODES {
             self.make_codes(read_weights(&mut body)?)?;
         }

@@ -1,12 +1,17 @@
 //! Our own decoder, and the choice of the frames that it takes.
 
 mod bits;
+mod block;
+mod checksum;
 mod copies;
 mod frame;
+mod lanes;
 mod literals;
-mod processor;
+pub(crate) mod processor;
 mod sequences;
 mod states;
+mod tables;
+mod wide;
 
 use std::io;
 use std::ops::Range;

@@ -19,6 +19,11 @@ impl Vectors {
         Self(has!("avx512f") && has!("avx512vl") && has!("avx512bw") && has!("avx512dq") && has!("avx512vbmi2"))
     }
 
+    /// BF16 leaves out Ice Lake and its like, whose gathers were made several times slower to mend a leak.
+    pub fn gather_quickly(self) -> bool {
+        self.0 && has!("avx512bf16")
+    }
+
     /// Runs a loop with the widest. The closure must be inlined.
     #[target_feature(enable = "avx2,bmi1,bmi2")]
     #[inline]
@@ -38,9 +43,17 @@ impl Vectors {
     }
 }
 
+/// The same word, in an ordinary register. The compiler would put several in a vector, whose products take five times as long.
+#[inline(always)]
+pub fn in_register(mut word: u64) -> u64 {
+    // SAFETY: there is no instruction.
+    unsafe { std::arch::asm!("/* {} */", inout(reg) word, options(pure, nomem, nostack, preserves_flags)) };
+    word
+}
+
 /// Starts to bring a byte into the cache, and does not wait for it. It need not be within `bytes`.
 #[inline(always)]
-pub fn prefetch(bytes: &[u8], at: usize) {
+pub fn prefetch<T>(bytes: &[T], at: usize) {
     // SAFETY: every such processor has the instruction, and it reads and changes nothing.
-    unsafe { _mm_prefetch::<_MM_HINT_T0>(bytes.as_ptr().wrapping_add(at).cast()) }
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(bytes.as_ptr().wrapping_byte_add(at).cast()) }
 }

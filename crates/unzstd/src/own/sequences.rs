@@ -4,32 +4,18 @@
 //! next batch while it copies this one at a fixed width, and has no branch that depends on the data. Between two turns,
 //! vectors work out the [`Copies`] of a whole batch. The few sequences that the loop cannot take go one by one.
 
-use super::bits::{BLOCK, Backward, ROOM, Room, little, load};
-use super::copies::{AHEAD, BATCH, Copies, Decoded, QUICK_LITERALS, QUICK_MATCH};
+use super::bits::{Backward, ROOM, Room, load};
+use super::copies::{BATCH, Copies, Decoded, Start};
 use super::frame::Ring;
-use super::processor::{Vectors, is_supported, prefetch};
-use super::states::{Entry, STATES, fill, read_counts};
+use super::lanes::Lanes;
+use super::processor::{Vectors, is_supported};
+use super::states::{Entry, STATES};
+use super::tables::{LL, Logs, ML, OF, read_count, read_tables};
+#[cfg(test)]
+use crate::tests::BLOCKS_FROM_LANES;
 
 /// A batch of corrupt sequences may read this far before its stream, since the position is checked only after it.
 pub const LEAD: usize = BATCH * 12 + 16;
-
-/// The bits that follow each code of a literal length, and each code of a match length from 32 on.
-const LL_BITS: [u8; 36] =
-    [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 3, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16];
-const ML_BITS: [u8; 21] = [1, 1, 1, 1, 2, 2, 3, 3, 4, 4, 5, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16];
-/// The counts of the tables that a block need not describe.
-const LL_DEFAULT: [i16; 36] =
-    [4, 3, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 2, 1, 1, 1, 2, 2, 2, 2, 2, 2, 2, 2, 2, 3, 2, 1, 1, 1, 1, 1, -1, -1, -1, -1];
-const OF_DEFAULT: [i16; 29] =
-    [1, 1, 1, 1, 1, 1, 2, 2, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, -1, -1, -1, -1, -1];
-const ML_DEFAULT: [i16; 53] = [
-    1, 4, 3, 2, 2, 2, 2, 2, 2, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1,
-    1, 1, 1, 1, 1, 1, 1, 1, -1, -1, -1, -1, -1, -1, -1,
-];
-/// The three tables, in the order of a block's header: literal lengths, offsets and match lengths.
-const LL: usize = 0;
-const OF: usize = 1;
-const ML: usize = 2;
 
 /// All that the loop works on, so that one register leads to it.
 #[repr(C, align(64))]
@@ -46,13 +32,14 @@ struct Cursor {
     entries: [Entry; 3],
     /// The position of the stream's next bit, in bits.
     bit: usize,
-    literal: usize,
+    /// Where the batch that is being copied begins.
+    start: Start,
 }
 
 pub struct Sequences {
     work: Work,
-    /// The logarithm of each table's size, once it has been read.
-    logs: [Option<u32>; 3],
+    logs: Logs,
+    lanes: Lanes,
     pub vectors: Vectors,
 }
 
@@ -60,7 +47,7 @@ impl Default for Sequences {
     fn default() -> Self {
         let decoded = Decoded { entries: [[Entry::default(); _]; _], words: [[0; _]; _] };
         let work = Work { decoded, copies: Copies::default(), tables: [Entry::default(); _] };
-        Self { work, logs: [None; 3], vectors: Vectors::detect() }
+        Self { work, logs: [None; 3], lanes: Lanes::default(), vectors: Vectors::detect() }
     }
 }
 
@@ -68,6 +55,12 @@ impl Sequences {
     pub fn forget(&mut self) {
         self.logs = [None; 3];
         self.work.copies.forget();
+        self.lanes.forget();
+    }
+
+    /// May decode the sequences of the blocks that `input` starts with, which must be the next that are [run](Self::run).
+    pub fn look_ahead(&mut self, input: &[u8]) {
+        self.lanes.look_ahead(self.vectors, input, &self.work.tables, self.logs);
     }
 
     /// Adds the sequences in `bytes`, which are the rest of `block`, to the ring. Returns how many of the `held` literals
@@ -80,18 +73,19 @@ impl Sequences {
         held: usize,
         ring: &mut Ring,
     ) -> Option<usize> {
-        let count = match *bytes.split_off_first()? {
-            small @ 0..128 => usize::from(small),
-            255 => little(bytes.split_off(..2)?) as usize + 0x7f00,
-            high => usize::from(high - 128) << 8 | usize::from(*bytes.split_off_first()?),
-        };
+        let count = read_count(&mut bytes)?;
         if count == 0 {
             return bytes.is_empty().then_some(0);
         }
-        let modes = *bytes.split_off_first().filter(|&modes| modes & 3 == 0)?;
-        for table in [LL, OF, ML] {
-            self.read_table(table, modes >> (6 - 2 * table) & 3, &mut bytes)?;
+        if let Some((tables, logs, block)) = self.lanes.next() {
+            self.work.tables[..tables.len()].copy_from_slice(tables);
+            self.logs = logs;
+            #[cfg(test)]
+            BLOCKS_FROM_LANES.set(BLOCKS_FROM_LANES.get() + 1);
+            // SAFETY: a block is decoded ahead only if the processor has the features.
+            return unsafe { block.copy(&mut self.work.copies, literals, held, ring) };
         }
+        read_tables(&mut bytes, &mut self.work.tables, &mut self.logs)?;
         assert!(is_supported());
         // SAFETY: the processor has just been found to have the features.
         unsafe { self.run_batches([block, literals], Backward::new(bytes)?, count, held, ring) }
@@ -106,20 +100,20 @@ impl Sequences {
         literals: usize,
         whole: &mut Ring,
     ) -> Option<usize> {
-        let (ring, lap, work, mut entries) = (&mut whole.bytes[..], whole.lap, &mut self.work, [Entry::default(); 3]);
+        let (lap, work, mut entries) = (whole.lap, &mut self.work, [Entry::default(); 3]);
         for table in [LL, OF, ML] {
             entries[table] = work.tables[table * STATES + bits.take(self.logs[table]?)];
         }
         let first_bit = bits.first_bit_in(from[0]);
         let bit = first_bit + usize::try_from(bits.left).ok()?;
-        let mut at = Cursor { entries, bit, literal: 0 };
-        let (mut left, mut ready, mut copied, mut made) = (count, 0, 0, 0);
+        let mut next = Start { text: whole.end, literal: 0 };
+        let (mut at, mut left, mut ready) = (Cursor { entries, bit, start: next }, count, 0);
         while left + ready > 0 {
             let (size, mut index) = (left.min(BATCH), 0);
             left -= size;
             let usual = size.saturating_sub(usize::from(left == 0));
             while index < size.max(ready) {
-                let (at, ring) = (&mut at, &mut *ring);
+                let (at, ring) = (&mut at, &mut whole.bytes[..]);
                 index = self.vectors.run(
                     #[inline(always)]
                     || match (index < size, index < ready) {
@@ -134,51 +128,25 @@ impl Sequences {
                     at.bit = first_bit.wrapping_add_signed(bits.left);
                 }
                 if index < ready {
-                    at.literal += work.copies.make_slowly(index, from[1], at.literal, ring, lap)?;
+                    work.copies.make_slowly(index, at.start, from[1], ring, lap)?;
                 }
                 index += 1;
             }
-            let (more_copied, matched, farthest) = self.vectors.run(
+            self.vectors.run(
                 #[inline(always)]
                 || work.copies.expand(&work.decoded, size),
             );
             work.copies.resolve_offsets(size);
-            work.copies.place(size, (whole.end + made) as u32, lap as u32);
-            (ready, copied, made) = (size, copied + more_copied, made + more_copied + matched);
-            // Only after this check is the batch copied.
-            (at.bit as isize >= first_bit as isize && copied <= literals && made <= BLOCK && farthest <= whole.window)
-                .then_some(())?;
+            work.copies.sum_lengths(size);
+            (ready, at.start) = (size, next);
+            next = self.vectors.run(
+                #[inline(always)]
+                || work.copies.place(size, next, literals, whole),
+            )?;
+            (at.bit as isize >= first_bit as isize).then_some(())?;
         }
-        whole.end += made;
-        (at.bit == first_bit).then_some(copied)
-    }
-
-    #[inline(never)]
-    fn read_table(&mut self, table: usize, mode: u8, bytes: &mut &[u8]) -> Option<()> {
-        let (mut counts, symbols) = ([0; 256], [36, 32, 53][table]);
-        // The modes are the default table, one symbol, a described table, and that of the block before.
-        let log = match mode {
-            0 => {
-                let default = [&LL_DEFAULT[..], &OF_DEFAULT, &ML_DEFAULT][table];
-                counts[..default.len()].copy_from_slice(default);
-                [6, 5, 6][table]
-            }
-            1 => counts[..symbols].get_mut(usize::from(*bytes.split_off_first()?)).map(|it| *it = 1).and(Some(0))?,
-            2 => read_counts(bytes, &mut counts[..symbols], [9, 8, 9][table])?,
-            _ => return Some(()),
-        };
-        let (mut values, mut base) = ([Entry::default(); 64], 0u32);
-        for symbol in 0..symbols {
-            let bits = match table {
-                LL => LL_BITS[symbol],
-                OF => symbol as u8,
-                _ => symbol.checked_sub(32).map_or(0, |long| ML_BITS[long]),
-            };
-            (values[symbol], base) = (Entry::of_value(base, bits), base.wrapping_add(1 << bits));
-        }
-        fill(&counts[..symbols], log, &values, &mut self.work.tables[table * STATES..]);
-        self.logs[table] = Some(log);
-        Some(())
+        whole.end = next.text;
+        (at.bit == first_bit).then_some(next.literal)
     }
 }
 
@@ -208,9 +176,7 @@ fn advance<const DECODES: bool, const COPIES: bool>(
     mut index: usize,
     end: usize,
 ) -> usize {
-    const REACH: usize = u8::MAX as usize + QUICK_MATCH;
-    const TEXT_AHEAD: usize = 1024;
-    let Cursor { mut entries, bit, mut literal } = *at;
+    let Cursor { mut entries, bit, start } = *at;
     let mut below = bit.wrapping_sub(56);
     while index < end.min(BATCH) {
         let sum = Entry::sum_of_bits([entries[OF], entries[ML], entries[LL]]);
@@ -218,19 +184,8 @@ fn advance<const DECODES: bool, const COPIES: bool>(
         if DECODES && total > 56 {
             break;
         }
-        if COPIES {
-            let (from, to) = (copies.sources[index] as usize, copies.targets[index] as usize);
-            if from + QUICK_MATCH > ring.len() || to + REACH > ring.len() {
-                break;
-            }
-            let (later, copied) = (copies.sources[index + AHEAD] as usize, usize::from(copies.copied[index] as u8));
-            for at in [later, later + QUICK_MATCH - 1, to + TEXT_AHEAD] {
-                prefetch(ring, at);
-            }
-            ring[to..to + QUICK_LITERALS].copy_from_slice(&load::<QUICK_LITERALS>(literals, literal));
-            let matched: [u8; QUICK_MATCH] = *ring[from..].first_chunk().expect("it has been checked");
-            ring[to..to + REACH][copied..copied + QUICK_MATCH].copy_from_slice(&matched);
-            literal = (literal + copied) % ROOM;
+        if COPIES && copies.make_quickly(index, start, literals, ring).is_none() {
+            break;
         }
         if DECODES {
             let word = u64::from_le_bytes(load(block, below / 8));
@@ -246,6 +201,6 @@ fn advance<const DECODES: bool, const COPIES: bool>(
         }
         index += 1;
     }
-    *at = Cursor { entries, bit: below.wrapping_add(56) % (8 * ROOM), literal };
+    *at = Cursor { entries, bit: below.wrapping_add(56) % (8 * ROOM), start };
     index
 }

@@ -8,15 +8,22 @@ pub const STATES: usize = 512;
 /// What a state stands for. From its lowest bits up: how many bits its value and the next state take together (7 bits), the base
 /// of the next state (9), the value's base if it is small (7), and how many bits the value takes (5) and the next state (4).
 #[derive(Clone, Copy, Default)]
+#[repr(transparent)]
 pub struct Entry(u32);
 
 impl Entry {
     /// As far as the compiler can tell, the next state's bits choose among so many.
     pub const MOST_STATES: usize = 1 << 15;
 
+    /// The bit at which each part begins.
+    pub const NEXT: u32 = 7;
+    pub const SMALL_BASE: u32 = 16;
+    pub const VALUE_BITS: u32 = 23;
+    pub const STATE_BITS: u32 = 28;
+
     /// A symbol's entry, without the next state.
     pub fn of_value(base: u32, bits: u8) -> Self {
-        Self((base & 127) << 16 | (u32::from(bits) * (1 << 23 | 1)))
+        Self((base & 127) << Self::SMALL_BASE | (u32::from(bits) * (1 << Self::VALUE_BITS | 1)))
     }
 
     /// The lowest seven bits of the result are the bits that all three take.
@@ -27,22 +34,22 @@ impl Entry {
 
     #[inline(always)]
     pub fn next(self) -> usize {
-        usize::from(self.0 as u16 >> 7)
+        usize::from(self.0 as u16 >> Self::NEXT)
     }
 
     #[inline(always)]
     pub fn small_base(self) -> u32 {
-        self.0 >> 16 & 127
+        self.0 >> Self::SMALL_BASE & 127
     }
 
     #[inline(always)]
     pub fn value_bits(self) -> u32 {
-        self.0 >> 23 & 31
+        self.0 >> Self::VALUE_BITS & 31
     }
 
     #[inline(always)]
     pub fn state_bits(self) -> u32 {
-        self.0 >> 28
+        self.0 >> Self::STATE_BITS
     }
 }
 
@@ -109,6 +116,6 @@ pub fn fill(counts: &[i16], log: u32, values: &[Entry; 64], entries: &mut [Entry
         // Vectors cannot count leading zeros, but a float has the logarithm in its exponent, and the rest in its fraction.
         let float = (rank as i32 as f32).to_bits();
         let (bits, base) = (log + 127 - (float >> 23), (float & 0x7f_ffff) >> (23 - log));
-        *entry = *entry - (rank << RANK) + bits * (1 << 28 | 1) + (base << 7);
+        *entry = *entry - (rank << RANK) + bits * (1 << Entry::STATE_BITS | 1) + (base << Entry::NEXT);
     }
 }
