@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use chrono::{DateTime, NaiveDateTime};
+use itertools::Itertools;
 use rand::prelude::*;
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -190,6 +191,49 @@ async fn the_reader_agrees_with_serde_json_on_lines_that_are_alike() {
 async fn the_portable_loops_agree_with_serde_json_on_lines_that_are_alike() {
     ARE_VECTORS_OFF.set(true);
     agrees_with_serde_json(1..2_500, steady_lines).await
+}
+
+fn escaped_string(random: &mut StdRng) -> String {
+    let parts = r#"a 0123456789abcdef é \n \t \r \b \" \\ \/ \u0041 \u00E9 \u20ac \u0000 \ud83d\ude00"#;
+    let parts: Vec<&str> = parts.split(' ').collect();
+    format!("\"{}\"", (0..random.random_range(0..4)).map(|_| *parts.choose(random).unwrap()).collect::<String>())
+}
+
+fn nested_value(random: &mut StdRng, depth: usize) -> String {
+    let (space, count) = (*["", "", " "].choose(random).unwrap(), random.random_range(0..3));
+    match random.random_range(if depth == 0 { 2..5 } else { 0..5 }) {
+        0 => format!("[{space}{}]", (0..count).map(|_| nested_value(random, depth - 1)).join(&format!("{space},"))),
+        1 => {
+            let field = |_| format!("{}{space}:{space}{}", escaped_string(random), nested_value(random, depth - 1));
+            format!("{{{}{space}}}", (0..count).map(field).join(&format!(",{space}")))
+        }
+        2 => escaped_string(random),
+        _ => ["true", "false", "null", "10", "-0.25", "0", "2e3"].choose(random).unwrap().to_string(),
+    }
+}
+
+/// Strings with escapes, and an unknown key with any value. Each stays the same for a time, so that patterns could be learned.
+fn nested_lines(random: &mut StdRng) -> Vec<Vec<u8>> {
+    let (mut words, mut unknown) = (escaped_string(random), nested_value(random, 3));
+    let rate = *[0.002, 0.5].choose(random).unwrap();
+    let mut line = || {
+        if random.random_bool(rate) {
+            let depth = *[0, 0, 1, 1, 1, 7, 9].choose(random).unwrap();
+            unknown = format!("{}{}{}", "[".repeat(depth), nested_value(random, 3), "]".repeat(depth));
+            words = escaped_string(random);
+        }
+        let mut line = format!(r#"{{"words":{words},"unknown":{unknown},"big":1}}"#).into_bytes();
+        if random.random_bool(0.3) {
+            damage(&mut line, random);
+        }
+        line
+    };
+    (0..20_000).map(|_| line()).collect()
+}
+
+#[tokio::test]
+async fn the_reader_agrees_with_serde_json_on_escapes_and_nested_values() {
+    agrees_with_serde_json(1..4_000, nested_lines).await
 }
 
 /// Integers and short strings of changing widths, and times of any day, which are what vectors read.

@@ -18,6 +18,7 @@ use super::column::{Column, Kind, SpanRoom, in_unit};
 use super::pattern::{Expected, Pattern, link};
 use super::quick::{self, Dates, Window};
 use super::shape::{Shape, Step, Then};
+use super::skip;
 use super::vectors::{self, Cursors, Words};
 
 /// A group has this many lines, so that a set of them fits in one word.
@@ -211,7 +212,9 @@ impl LineGroup {
         let Some(column) = column else {
             return match field.step.then {
                 Then::Nothing => self.read_each(field, |_, _, _| Some((0, 0))),
-                _ => self.read_each(field, |window, at, _| Some((0, quick::length(window, &text[at..])?))),
+                _ => self.read_each(field, |window, at, _| {
+                    Some((0, quick::length(window, &text[at..]).or_else(|| skip::length(&text[at..]))?))
+                }),
             };
         };
         match column.kind {
@@ -228,6 +231,10 @@ impl LineGroup {
                 Some((in_unit(seconds, nanoseconds, unit)?, length))
             }),
             Kind::Boolean => self.read_each(field, |window, _, _| quick::boolean(window)),
+            Kind::Text if !column.is_wanted => self.read_each(field, |window, at, _| {
+                let plain = quick::string(window, &text[at..]).map(|inside| inside + 2);
+                Some((0, plain.or_else(|| skip::string(&text[at..], |_| {}))?))
+            }),
             Kind::Text => self.read_each(field, |window, at, _| {
                 quick::string(window, &text[at..]).map(|inside| (span(at, inside), inside + 2))
             }),

@@ -20,6 +20,7 @@ mod points;
 mod quick;
 mod sampled_texts;
 mod shape;
+mod skip;
 mod spelling;
 mod value;
 mod vectors;

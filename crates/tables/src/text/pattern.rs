@@ -47,12 +47,16 @@ pub(super) struct Ranges {
 }
 
 impl Pattern {
-    /// `text` starts with a key and its value, which is empty, a number without an exponent or a string without escapes.
+    /// `text` starts with a key and its value, which is empty, or valid and without an exponent. One that is nested or has escapes gets no pattern.
     /// Whatever matches is a valid value of the same kind and length. If it `is_time`, only the digits of a string may change.
     pub fn of(text: &[u8], key_bytes: usize, value_bytes: usize, is_time: bool) -> Option<Pattern> {
         // The byte after a value is included, or a longer number would match.
         let end = key_bytes + value_bytes;
         let text = text.get(..end + usize::from(value_bytes > 0)).filter(|text| text.len() <= MAX_BYTES)?;
+        let value = &text[key_bytes..end];
+        if matches!(value, [b'{' | b'[', ..]) || value.contains(&b'\\') {
+            return None;
+        }
         let (is_negative, is_string) =
             (text[key_bytes..].starts_with(b"-"), text[key_bytes..].starts_with(b"\"") && !is_time);
         let first_digit = key_bytes + usize::from(is_negative);

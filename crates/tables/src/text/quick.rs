@@ -166,6 +166,12 @@ pub(super) fn string(window: &Window, text: &[u8]) -> Option<usize> {
 #[inline(always)]
 fn long_string(text: &[u8]) -> Option<usize> {
     let text = text.strip_prefix(b"\"")?;
+    plain_bytes(text).filter(|&inside| text[inside] == b'"')
+}
+
+/// How many bytes come before a quote, a backslash or a control character, if they are valid UTF-8.
+#[inline(always)]
+pub(super) fn plain_bytes(text: &[u8]) -> Option<usize> {
     let mut not_ascii = 0;
     for (chunk, at) in text.as_chunks().0.iter().zip((0..).step_by(16)) {
         let is = |bytes: i8x16, byte: u8| bytes.cmp_eq(i8x16::splat(byte as i8));
@@ -173,9 +179,8 @@ fn long_string(text: &[u8]) -> Option<usize> {
         let stops = positions(chunk, |bytes| is(bytes, b'"') | is(bytes, b'\\') | is(bytes & i8x16::splat(!0x1f), 0));
         not_ascii |= positions(chunk, |bytes| bytes);
         if stops != 0 {
-            let (inside, rest) = text.split_at_checked(at + stops.trailing_zeros() as usize)?;
-            let is_valid = not_ascii == 0 || std::str::from_utf8(inside).is_ok();
-            return (is_valid && rest.first() == Some(&b'"')).then_some(inside.len());
+            let plain = text.get(..at + stops.trailing_zeros() as usize)?;
+            return (not_ascii == 0 || std::str::from_utf8(plain).is_ok()).then_some(plain.len());
         }
     }
     None

@@ -13,6 +13,7 @@ use wide::u8x16;
 use super::column::{Column, Kind, in_unit};
 use super::pattern::Expected;
 use super::quick::{self, Window};
+use super::skip;
 use super::value::{Gap, read_value};
 
 const LITERAL_BYTES: usize = size_of::<u8x16>();
@@ -67,7 +68,9 @@ impl Shape {
             let (window, value) = (step.window_after(rest, 0)?, &rest[step.length()..]);
             let length = match step.then {
                 Then::Nothing => 0,
-                Then::Unknown => quick::length(window, value).or_else(|| read_slowly(value, None))?,
+                Then::Unknown => {
+                    quick::length(window, value).or_else(|| skip::length(value)).or_else(|| read_slowly(value, None))?
+                }
                 Then::Column(column) => {
                     let column = &mut columns[column];
                     read_quickly(window, value, column).or_else(|| read_slowly(value, Some(column)))?
@@ -122,7 +125,7 @@ fn read_quickly(window: &Window, text: &[u8], column: &mut Column) -> Option<usi
         }
         Kind::Boolean => quick::boolean(window)?,
         Kind::Text => {
-            let inside = quick::string(window, text)?;
+            let Some(inside) = quick::string(window, text) else { return read_escaped(text, column) };
             if column.is_wanted {
                 column.push_prefix(&text[1..], inside);
             }
@@ -136,7 +139,21 @@ fn read_quickly(window: &Window, text: &[u8], column: &mut Column) -> Option<usi
     Some(length)
 }
 
-/// Gives one value to the full parser: a null, an escape or a nested value need not cost the whole line its shape.
+#[inline(never)]
+fn read_escaped(text: &[u8], column: &mut Column) -> Option<usize> {
+    if !column.is_wanted {
+        return skip::string(text, |_| {});
+    }
+    let before = column.bytes.len();
+    let length = skip::string(text, |part| column.bytes.extend_from_slice(part));
+    match length {
+        Some(_) => column.words.push(column.bytes.len() as i64),
+        None => column.bytes.truncate(before),
+    }
+    length
+}
+
+/// Gives one value to the full parser: a null, a list or a rare spelling need not cost the whole line its shape.
 #[inline(never)]
 fn read_slowly(text: &[u8], column: Option<&mut Column>) -> Option<usize> {
     let mut parser = Jiter::new(text).with_allow_inf_nan();

@@ -26,6 +26,7 @@ pub(super) fn are_worth_it(lines: u64) -> bool {
     lines.count_ones() as usize > LINES / 3 && is_supported()
 }
 
+#[inline(always)]
 fn is_supported() -> bool {
     #[cfg(test)]
     if ARE_VECTORS_OFF.get() {
@@ -34,7 +35,9 @@ fn is_supported() -> bool {
     cfg_select! {
         target_arch = "x86_64" => {
             use std::is_x86_feature_detected as has;
-            has!("avx2") && has!("bmi1") && has!("bmi2") && has!("popcnt")
+            static HAS_ALL: std::sync::LazyLock<bool> =
+                std::sync::LazyLock::new(|| has!("avx2") && has!("bmi1") && has!("bmi2") && has!("popcnt"));
+            *HAS_ALL
         }
         _ => false,
     }
