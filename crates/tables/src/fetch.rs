@@ -45,6 +45,8 @@ const CHUNK_BYTES_ON_DEMAND: Range<u64> = 256 << 10..8 << 20;
 /// Of each table, so many bytes in so many local files get a checksum. Each query pays for reading them.
 const CHECKSUMMED_BYTES: u64 = 64 << 20;
 const CHECKSUMMED_FILES: usize = 1024;
+/// They are read in small chunks, since each thread has a fresh buffer, whose pages cost more than the copy.
+const CHECKSUM_CHUNK_BYTES: u64 = 64 << 10;
 
 /// Some stores and file systems keep times no finer, and so give two quick writes the same one.
 const COARSEST_TIME_SECONDS: i64 = 2;
@@ -259,7 +261,7 @@ fn read_whole(file: &std::fs::File, size: u64, range: Range<u64>) -> std::io::Re
     let version = version_on_disk(&file.metadata()?);
     // A CRC-32 would not do: gzip puts one after the data, and a CRC over both is the same whatever the data.
     let (mut checksum, mut wanted, mut bytes) = (XxHash3_64::new(), Vec::new(), Vec::new());
-    for chunk in divided(0..size, CHUNK_BYTES) {
+    for chunk in divided(0..size, CHECKSUM_CHUNK_BYTES) {
         bytes.resize((chunk.end - chunk.start) as usize, 0);
         file.read_exact_at(&mut bytes, chunk.start)?;
         checksum.write(&bytes);
