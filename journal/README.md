@@ -152,6 +152,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [The figures of 0.2.0](the-figures-of-0-2-0.md)
 - [A zstd decoder of our own](a-zstd-decoder.md)
 - [A cheaper scan: wide vectors, and the decoder's waits](a-cheaper-scan.md)
+- [Sixteen zstd blocks at once, and JSON's odd lines](sixteen-blocks-at-once.md)
 - [A shuffle's rows wait in sorted chunks](sorted-chunks.md)
 - [Rows that mostly tie are ranked by counting](ranks-by-counting.md)
 - [The night's join and window, by their misses of the cache](the-join-and-the-window.md)

@@ -77,7 +77,7 @@ is in the commit "Try one pipeline for zstd's sequences, in groups of eight".
 ## The floor, and what is left
 
 These are estimates. Nine sequences at 11 cycles, the least that a state's look-up allows, are 30 ns. The checksum's multiplications are 10, literals 8, and the parser's loops about 250 instructions, or 20. So an idle
-core needs about 70 ns where it now takes about 130. To go under the first 30, two blocks must be decoded side by side. We estimate 5% of the decoder for that on a busy core, and did not build it.
+core needs about 70 ns where it now takes about 130. To go under the first 30, two blocks must be decoded side by side. We estimate 5% of the decoder for that on a busy core, and did not build it. [Later work](sixteen-blocks-at-once.md) decodes sixteen.
 
 The download is 7% of a task on loopback. A sixth of that is the kernel's copy, and an eighth is ours into chunks. Without ours the kernel would copy into cold memory, so we left it. The
 other copies that remain, of a block's input and into the columns, are 1.5% each, and also wait for memory.
