@@ -14,6 +14,7 @@ speeds, probably as a core's other thread was idle or busy: the old decoder took
 | And the parser | 215 | 283 | 215 |
 
 So the task takes **0.87 to 0.89** of its CPU. That leaves out the download's threads, which did not change.
+The whole job, on 40 million local scans and six workers, took 17.1, 17.5 and 16.9 s of its tasks' CPU, in turns with 19.3, 18.1 and 19.5, and gave the same rows. The load was too high to compare wall times.
 
 ## The decoder
 
