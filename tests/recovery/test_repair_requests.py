@@ -45,7 +45,7 @@ def test_the_reruns_of_a_join_share_their_requests_as_its_first_runs_did(tmp_pat
             flags = ["--listen", address, "--advertise", relays[-1].address, "--cache", 0, *SMALL]
             workers[name] = site.worker(name, *flags, env=env)
         wait_until(lambda: len(site.ask("workers")) == WORKERS, "the workers")
-        client = site.submit("join", SCRIPT, "--option=broadcast_limit=0", "--option=partitions=1000")
+        client = site.submit("join", SCRIPT, "--option=broadcast_limit=0", "--option=partitions=3000")
         join = wait_until(lambda: events(site, "join", "stage_planned", title="join, shuffle"), "the join", 120)[0]
 
         def finished():
@@ -67,5 +67,5 @@ def test_the_reruns_of_a_join_share_their_requests_as_its_first_runs_did(tmp_pat
         gate.set()
 
         assert client.wait(120) == 0 and f"{FILES * ROWS + 1},{FILES * ROWS},100" in output_of(site, "join")
-        assert reruns > 4 * WORKERS
+        assert reruns > 12 * WORKERS
         assert again / reruns < 6, f"{reruns} reruns made {again} requests, and {len(runs)} first runs made {first}"
