@@ -53,3 +53,16 @@ Three seeds each, before and after, in simulated seconds.
 | Long, with 30 losses | 269 to 271 | 268 to 271 |
 | Long, with Rough's pauses and losses | 228 to 243 | 231 to 243 |
 | Lean's depth on 60 workers, with three losses (two seeds) | 1,687, 1,716 | 1,677, 1,704 |
+
+## On one machine
+
+A hundred workers ran the nightly job over 12 million scans with `partitions=10000`, and a fifth were killed as the window began. The figure is the join's reruns a second, over its first runs a second, in three turns at a load of about 100.
+Four fifths of the workers are left, so 0.8 is to be expected at best, but a run lasts under half a second and is noisy.
+
+| Each row adds to the last | The pace | Requests for each rerun, among 12 workers |
+|---|---|---|
+| Before | 0.28, 0.28, 0.33 | 10.8 |
+| Sharing out | 0.66, 0.90, 0.49 | 2.0 to 2.9 |
+| A thief's reruns stay together | 0.76, 0.96, 0.55 | 1.3 to 1.9 |
+
+With 1,000 to 2,500 partitions a worker has only three to six reruns, and the gain was within the noise.
