@@ -132,6 +132,15 @@ pub(crate) fn may_match_values(
     partitions: &[impl AsRef<[Option<String>]>],
     predicate: &Arc<dyn PhysicalExpr>,
 ) -> Option<Vec<bool>> {
+    Some(may_hold(predicate, &as_rows(schema, partition_columns, partitions)?, partition_columns).iter().collect())
+}
+
+/// A row for each partition, of which only these columns may be read.
+pub(crate) fn as_rows(
+    schema: &Schema,
+    partition_columns: &[usize],
+    partitions: &[impl AsRef<[Option<String>]>],
+) -> Option<RecordBatch> {
     partition_columns.first()?;
     let unknown: ArrayRef = Arc::new(NullArray::new(partitions.len()));
     let mut columns = vec![unknown; schema.fields().len()];
@@ -139,12 +148,10 @@ pub(crate) fn may_match_values(
         let values = partitions.iter().map(|values| &values.as_ref()[position]);
         columns[column] = parse(values, schema.field(column).data_type()).ok()?;
     }
-    let batch = RecordBatch::try_from_iter(schema.fields().iter().map(|field| field.name()).zip(columns)).ok()?;
-
-    Some(may_hold(predicate, &batch, partition_columns).iter().collect())
+    RecordBatch::try_from_iter(schema.fields().iter().map(|field| field.name()).zip(columns)).ok()
 }
 
-fn may_hold(condition: &Arc<dyn PhysicalExpr>, files: &RecordBatch, known: &[usize]) -> BooleanBuffer {
+pub(crate) fn may_hold(condition: &Arc<dyn PhysicalExpr>, files: &RecordBatch, known: &[usize]) -> BooleanBuffer {
     evaluate(condition, files, known).unwrap_or_else(|| match condition.downcast_ref::<BinaryExpr>() {
         Some(both) if matches!(both.op(), Operator::And | Operator::Or) => {
             let [left, right] = [both.left(), both.right()].map(|side| may_hold(side, files, known));

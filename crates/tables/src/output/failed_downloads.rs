@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::export::{Export, shown_output};
 use super::input_folders::InputFolders;
+use super::listed_folders::Missing;
 use super::missing_partitions::PresentPartitions;
 use super::options::Mode;
 use super::{Clause, Destination, Verb, Work, WrittenFile, header};
@@ -74,12 +75,14 @@ impl Doubts {
 }
 
 impl Destination {
-    /// Applies the rules to one scan. `words` are the names that the statement uses as columns.
+    /// Applies the rules to one scan. `later` are the filters that the query applies above it, each joined to the `predicate`.
+    /// `words` are the names that the statement uses as columns.
     /// If it leaves files to the tasks, it returns the size of the smallest, for [`Table::judge_from`].
     pub async fn refuse_failed_downloads(
         &mut self,
         table: &Table,
         predicate: Option<&PhysicalExprRef>,
+        later: &[PhysicalExprRef],
         words: &[String],
         stores: &Stores,
     ) -> Result<Option<u64>> {
@@ -92,7 +95,7 @@ impl Destination {
         }
         let (files, folders) = (table.files_matching(predicate), InputFolders::of(table, predicate));
         let complaints = self.doubts.complaints.len();
-        self.judge_folders(table, &folders, files.is_empty());
+        self.judge_folders(&folders, later, files.is_empty());
         let texts = if layout.format == Format::Parquet || self.doubts.is_settled() { Vec::new() } else { files };
         let (mut suspects, unopened) = self.suspects(texts, table, words, stores).await?;
         let strays = folders.left_of(&table.beside.strays);
@@ -116,29 +119,28 @@ impl Destination {
         Ok(unopened.filter(|_| !self.doubts.is_settled()))
     }
 
-    fn judge_folders(&mut self, table: &Table, folders: &InputFolders, has_no_file: bool) {
-        let (input, listing) = (&table.layout.location, folders.listed());
+    fn judge_folders(&mut self, folders: &InputFolders, later: &[PhysicalExprRef], has_no_file: bool) {
+        let (table, input) = (folders.table, &folders.table.layout.location);
         let has_no_file = has_no_file || folders.left_of(&table.beside.folders).is_empty();
         if has_no_file && !folders.have_receipt() {
             return self.doubts.complain(format!("{input}: the partitions that the query reads have no file"), None);
         }
+        let under = |filter| InputFolders { table, predicate: Some(filter), columns: folders.columns.clone() };
+        let missing = folders.predicate.into_iter().chain(later).flat_map(|it| under(it).missing()).collect_vec();
         // A location such as `day={1,3}/` has no folders below it, and yet lacks a day.
-        let lacks_listed = listing.as_ref().is_some_and(|it| it.missing.is_some());
-        let is_listed = |name: &str| listing.iter().flat_map(|it| &it.columns).any(|it| is_same_name(it, name));
-        let may_lack_partition = self.partition_by.iter().any(|name| folders.name_column(name) && !is_listed(name));
-        let is_whole = folders.are_none() || listing.as_ref().is_some_and(|it| folders.are_complete(it));
-        if is_whole && !lacks_listed && !may_lack_partition {
+        if missing.is_empty() && folders.are_all_listed(&self.partition_by) {
             return;
         }
         // If the output has the same partitions, the commit sees whether the missing one had rows.
         let is_kept = |name: &&str| self.partition_by.iter().any(|it| is_same_name(it, name));
-        if let Some(missing) = listing.filter(|it| !it.columns.iter().all(is_kept)).and_then(|it| it.missing) {
-            return self.doubts.complain(format!("{input}: the query reads {missing}, which has no file"), None);
+        if let Some(Missing { name, .. }) = missing.iter().flatten().find(|it| !it.columns.iter().all(is_kept)) {
+            return self.doubts.complain(format!("{input}: the query reads {name}, which has no file"), None);
         }
+        let lacks_listed = missing.iter().any(Option::is_some);
         let empties = self.options.mode == Mode::Overwrite
             || matches!(self.work(), Some(Work::Edit(clauses)) if clauses.contains(&Clause::Delete));
         let is_declared_empty = has_no_file && self.partition_by.iter().all(|name| !folders.have_column(name));
-        if empties && !is_declared_empty {
+        if lacks_listed || empties && !is_declared_empty {
             self.doubts.partitions.push(self.present_partitions(input, folders, lacks_listed));
         }
     }

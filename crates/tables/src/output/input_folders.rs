@@ -2,13 +2,10 @@
 //!
 //! It goes by the names in the listing, so it does not matter whether the files have those columns too.
 
-use std::collections::HashSet;
-
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::Field;
 use arrow::util::display::array_value_to_string;
 use datafusion::physical_expr::PhysicalExprRef;
 use datafusion::physical_expr::utils::{Guarantee, LiteralGuarantee, collect_columns};
-use datafusion::scalar::ScalarValue;
 use itertools::Itertools;
 
 use crate::listing::Listed;
@@ -16,24 +13,14 @@ use crate::table::FILE_NAME;
 use crate::types::is_same_name;
 use crate::{Table, partitions};
 
-/// Filters that list more folders than this count as listing none.
-const MAX_LISTED_FOLDERS: usize = 100_000;
-
 /// The values of some partition columns, as text.
 pub(super) type Values = Vec<Option<String>>;
 
 pub(super) struct InputFolders<'a> {
-    table: &'a Table,
-    predicate: Option<&'a PhysicalExprRef>,
+    pub table: &'a Table,
+    pub predicate: Option<&'a PhysicalExprRef>,
     /// The table's columns that folders name.
-    columns: Vec<usize>,
-}
-
-/// The folders that the filters list by their values, as `day IN (3, 4)` does.
-pub(super) struct Listing<'a> {
-    pub columns: Vec<&'a str>,
-    /// The name of one that has neither a file nor a `_SUCCESS`.
-    pub missing: Option<String>,
+    pub columns: Vec<usize>,
 }
 
 impl<'a> InputFolders<'a> {
@@ -56,12 +43,8 @@ impl<'a> InputFolders<'a> {
         self.table.beside.folders.iter().chain(&self.table.beside.receipts)
     }
 
-    pub fn are_none(&self) -> bool {
-        self.all().all(|it| it.own_labels().is_empty())
-    }
-
     /// Whether they give values to the table's column of this name.
-    pub fn name_column(&self, name: &str) -> bool {
+    fn name_column(&self, name: &str) -> bool {
         self.columns.iter().any(|&at| is_same_name(self.field(at).name(), name))
     }
 
@@ -83,49 +66,35 @@ impl<'a> InputFolders<'a> {
         self.left_of(&self.table.beside.receipts).iter().any(counts)
     }
 
-    /// The values that the folders have for these names. One does not count if the filters want its values, but not that folder.
-    /// So under `hub = 'a'`, the days of other hubs are not there.
+    /// The values that the folders which [count](Self::counting) have for these names.
     pub fn present(&self, names: &[&str]) -> Vec<Values> {
         let is_asked = |&at: &usize| names.iter().any(|name| is_same_name(name, self.field(at).name()));
-        let asked = self.columns.iter().copied().filter(is_asked).collect_vec();
-        let [is_left, is_wanted] =
-            [&self.columns, &asked].map(|known| self.verdicts(known, self.all().map(|it| self.values_of(it, known))));
-        let counting = self.all().enumerate().filter(|&(at, _)| is_left[at] || !is_wanted[at]);
-        counting.filter_map(|(_, it)| names.iter().map(|name| it.label(name).cloned()).collect()).unique().collect()
+        let counting = self.counting(&self.columns.iter().copied().filter(is_asked).collect_vec());
+        counting.iter().filter_map(|it| names.iter().map(|name| it.label(name).cloned()).collect()).unique().collect()
     }
 
-    pub fn listed(&self) -> Option<Listing<'a>> {
-        let guarantees = LiteralGuarantee::analyze(self.predicate?);
-        let lists = guarantees.iter().filter(|it| it.guarantee == Guarantee::In).filter_map(|list| {
-            let as_text = |it: &ScalarValue| it.cast_to(&DataType::Utf8).ok();
-            let texts = list.literals.iter().filter_map(|it| Some(Some(as_text(it)?.try_as_str()??.to_owned())));
-            let column = self.columns.iter().find(|&&at| self.field(at).name() == list.column.name())?;
-            Some((*column, texts.sorted().collect_vec()))
-        });
-        let (columns, lists): (Vec<_>, Vec<_>) = lists.unique_by(|(column, _)| *column).unzip();
-        let wanted = lists.into_iter().multi_cartesian_product().take(MAX_LISTED_FOLDERS + 1).collect_vec();
-        if columns.is_empty() || wanted.len() > MAX_LISTED_FOLDERS {
-            return None;
-        }
-        let fields = columns.iter().map(|&at| self.field(at)).collect_vec();
-        let names = fields.iter().map(|it| it.name().as_str()).collect_vec();
-        let present: HashSet<_> = self.present(&names).iter().map(|it| partition_name(&fields, it)).collect();
-        let is_left = self.verdicts(&columns, wanted.iter().cloned());
-        let mut wanted = wanted.iter().zip(is_left).filter(|it| it.1).map(|it| partition_name(&fields, it.0));
-        Some(Listing { missing: wanted.find(|name| !present.contains(name)), columns: names })
+    /// A folder does not count if the filters want its values of the `asked` columns, but not that folder.
+    /// So under `hub = 'a'`, the days of other hubs are not there.
+    pub fn counting(&self, asked: &[usize]) -> Vec<&'a Listed> {
+        let [is_left, is_wanted] = [&self.columns[..], asked]
+            .map(|known| self.verdicts(known, self.all().map(|it| self.values_of(it, known))));
+        self.all().enumerate().filter(|&(at, _)| is_left[at] || !is_wanted[at]).map(|(_, it)| it).collect()
     }
 
-    /// Whether no folder that the scan would read can be missing.
-    pub fn are_complete(&self, listing: &Listing) -> bool {
-        let is_listed = |(name, _): &(String, _)| listing.columns.iter().any(|it| is_same_name(it, name));
-        listing.missing.is_none() && self.all().flat_map(Listed::own_labels).all(is_listed)
+    /// Whether the scan reads only listed values of each of the folders' own columns, and of these others that they name.
+    pub fn are_all_listed(&self, others: &[String]) -> bool {
+        let mut lists = self.predicate.map(LiteralGuarantee::analyze).unwrap_or_default();
+        lists.retain(|it| it.guarantee == Guarantee::In && self.name_column(it.column.name()));
+        let own = self.all().flat_map(Listed::own_labels).map(|(name, _)| name);
+        let mut names = own.chain(others.iter().filter(|it| self.name_column(it)));
+        names.all(|name| lists.iter().any(|it| is_same_name(it.column.name(), name)))
     }
 
-    fn field(&self, column: usize) -> &'a Field {
+    pub fn field(&self, column: usize) -> &'a Field {
         self.table.schema.field(column)
     }
 
-    fn values_of(&self, file: &Listed, columns: &[usize]) -> Values {
+    pub fn values_of(&self, file: &Listed, columns: &[usize]) -> Values {
         let value = |field: &Field| file.label(field.name()).filter(|it| spelled(it, field).is_some())?.clone();
         columns.iter().map(|&at| value(self.field(at))).collect()
     }

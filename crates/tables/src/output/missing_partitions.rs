@@ -1,7 +1,8 @@
 //! Keeps a missing folder from erasing a stored partition, however the query picks its days.
 //!
 //! A write that reads `key=value` folders may not empty a stored partition, unless the input has a file or a `_SUCCESS` in that
-//! partition's folder. An output without partitions counts as one, which no folder names.
+//! partition's folder. An output without partitions counts as one, which no folder names. If a folder that the query lists is
+//! missing, the write may empty no partition at all, and change only those that have a folder.
 //!
 //! Which folders the input has is noted as the job is prepared. Which partitions are left empty shows only at the commit.
 
@@ -25,10 +26,11 @@ pub(super) struct PresentPartitions {
     columns: Vec<usize>,
     /// The hash of each one's [name](partition_name).
     hashes: BTreeSet<u64>,
+    /// It then vouches for no emptied partition, since the query may store the missing rows under other values.
+    lacks_listed: bool,
 }
 
 impl Destination {
-    /// If it `lacks_listed` folders, it vouches for no partition, since the query may store their rows under other values.
     pub(super) fn present_partitions(
         &self,
         input: &str,
@@ -37,9 +39,8 @@ impl Destination {
     ) -> PresentPartitions {
         let columns = self.partition_by.iter().positions(|name| folders.have_column(name)).collect_vec();
         let names = columns.iter().map(|&at| self.partition_by[at].as_str()).collect_vec();
-        let present = if lacks_listed { Vec::new() } else { folders.present(&names) };
-        let hashes = present.iter().map(|it| hash(&self.partition_name(&columns, it))).collect();
-        PresentPartitions { input: input.into(), columns, hashes }
+        let hashes = folders.present(&names).iter().map(|it| hash(&self.partition_name(&columns, it))).collect();
+        PresentPartitions { input: input.into(), columns, hashes, lacks_listed }
     }
 
     pub(super) fn refuse_erased_partitions(
@@ -63,15 +64,17 @@ impl Destination {
         let filled = added.iter().filter(|it| it.rows > 0).map(|it| it.partition_values.clone());
         let left: HashSet<_> = kept.chain(filled).unique().map(|it| name(&it, &columns)).collect();
         let touched: BTreeSet<_> = removed.iter().map(of_stored).collect();
-        for emptied in touched.iter().filter(|it| !left.contains(&name(it, &columns))) {
-            for input in &self.doubts.partitions {
+        for changed in &touched {
+            let is_emptied = !left.contains(&name(changed, &columns));
+            for input in self.doubts.partitions.iter().filter(|it| is_emptied || it.lacks_listed) {
                 if input.columns.is_empty() || input.columns.iter().any(|at| !columns.contains(at)) {
-                    return Err(input.refusal_to_empty(&name(emptied, &columns)));
+                    return Err(input.refusal_to_empty(&name(changed, &columns)));
                 }
-                let folder = name(emptied, &input.columns);
-                if !input.hashes.contains(&hash(&folder)) {
+                let folder = name(changed, &input.columns);
+                if !input.hashes.contains(&hash(&folder)) || is_emptied && input.lacks_listed {
+                    let verb = if is_emptied { "empty" } else { "change" };
                     return Err(format!(
-                        "the job would empty {folder}, for which {} has no file, {REMEDY}",
+                        "the job would {verb} {folder}, for which {} has no file, {REMEDY}",
                         input.input
                     ));
                 }

@@ -12,6 +12,7 @@ pub mod export;
 mod failed_downloads;
 mod header;
 mod input_folders;
+mod listed_folders;
 mod missing_partitions;
 mod named;
 mod nesting;

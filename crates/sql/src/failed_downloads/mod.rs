@@ -1,10 +1,13 @@
 //! Has the destination [judge](Destination::refuse_failed_downloads) the files of each scan.
 
+mod filters;
+
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::sql::sqlparser::ast::{Expr, visit_expressions};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -14,7 +17,7 @@ use reweave_tables::Destination;
 
 use crate::Result;
 use crate::limits::lifted_for;
-use crate::scan::{Pinned, for_each_scan, predicate_of};
+use crate::scan::{Pinned, PinnedTable, predicate_of};
 use crate::script::Script;
 
 /// The `scripts` are the statement's own, and the one with the views that it may use.
@@ -47,14 +50,24 @@ pub async fn refuse(
             names.push(name.value);
         }
     }
-    for_each_scan(plan, |table, filters| scans.push((table.clone(), filters.to_vec())));
+    let visited = filters::for_each_scan(plan, &[], &mut |scan, above| {
+        let Some(PinnedTable(table)) = scan.source.downcast_ref() else { return };
+        let is_later = |it: &&_| split_conjunction(it).iter().any(|part| !scan.filters.contains(part));
+        scans.push((table.clone(), scan.filters.clone(), above.iter().filter(is_later).cloned().collect_vec()));
+    });
+    visited.expect("no visit fails");
     let mut has_changed = false;
-    for (table, filters) in
-        scans.into_iter().unique_by(|(table, filters)| (Arc::as_ptr(table) as usize, filters.clone()))
+    for (table, filters, later) in scans
+        .into_iter()
+        .unique_by(|(table, filters, later)| (Arc::as_ptr(table) as usize, filters.clone(), later.clone()))
     {
         // The planner will report a filter that cannot be planned.
-        let predicate = predicate_of(&table, &filters, state).ok().flatten();
-        let unopened = lifted_for(to.refuse_failed_downloads(&table, predicate.as_ref(), &names, stores)).await?;
+        let planned = |more: Option<_>| {
+            predicate_of(&table, &filters.iter().cloned().chain(more).collect_vec(), state).ok().flatten()
+        };
+        let (predicate, later) = (planned(None), later.into_iter().map(Some).filter_map(planned).collect_vec());
+        let unopened =
+            lifted_for(to.refuse_failed_downloads(&table, predicate.as_ref(), &later, &names, stores)).await?;
         let Some(bytes) = unopened else { continue };
         // A scan may have a copy of its table, with the names of the files.
         for pinned in tables.values_mut().filter(|it| it.has_location_of(&table)) {

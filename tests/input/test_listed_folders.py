@@ -1,0 +1,103 @@
+"""A filter lists folders wherever it stands, and whatever it makes of their names."""
+
+import re
+
+import pytest
+from harness.command_line import alone, answer, folder_of, in_warehouse, is_refused, rows
+
+FEED = "CREATE EXTERNAL TABLE f (id INT, kg INT, day {}) STORED AS CSV PARTITIONED BY (day) LOCATION 'in/';"
+DAYS = "'2027-01-01', '2027-01-02', '2027-01-03'"
+DATES = DAYS.replace("'2", "DATE '2")
+LATEST = "(FROM f QUALIFY row_number() OVER (PARTITION BY id ORDER BY kg) = 1)"
+
+
+def deliver(folder, *days):
+    for day in days:
+        folder_of(folder, f"in/day=2027-01-0{day}", {"a.csv": f"id,kg\n{day},5\n"})
+
+
+@pytest.fixture
+def late(tmp_path):
+    """The second day has not come."""
+    (tmp_path / "in").mkdir()
+    deliver(tmp_path, 1, 3)
+    return tmp_path
+
+
+@pytest.mark.parametrize(
+    "kind, source",
+    [
+        ("TEXT", f"f WHERE day IN ({DATES})"),
+        ("DATE", f"f WHERE day::TEXT IN ({DAYS})"),
+        ("DATE", "f WHERE strftime(day, '%d') IN ('01', '02', '03')"),
+        ("DATE", f"f WHERE day IN ({DAYS}) OR kg > 9"),
+        ("DATE", f"f WHERE (day IN ({DAYS})) IS TRUE"),
+        ("DATE", f"f WHERE day = ANY([{DATES}])"),
+        ("DATE", f"f WHERE list_contains([{DATES}], day)"),
+        ("DATE", "f WHERE (day, kg) IN ((DATE '2027-01-01', 5), (DATE '2027-01-02', 5), (DATE '2027-01-03', 5))"),
+        ("DATE", f"f WHERE CASE WHEN kg > 0 THEN day IN ({DAYS}) ELSE false END"),
+        ("DATE", f"{LATEST} WHERE day IN ({DAYS})"),
+        ("TEXT", f"{LATEST} WHERE day IN ({DATES})"),
+        ("DATE", f"(SELECT DISTINCT ON (id) id, day AS d FROM f ORDER BY id, kg) WHERE d IN ({DAYS})"),
+        ("DATE", f"(FROM f ORDER BY id LIMIT 9) WHERE day IN ({DAYS})"),
+        ("DATE", f"f GROUP BY id HAVING max(day) IN ({DAYS})"),
+        ("DATE", f"(SELECT id, day FROM f GROUP BY ROLLUP (id, day)) WHERE day IN ({DAYS})"),
+        ("DATE", f"(WITH w AS MATERIALIZED (FROM f) FROM w) WHERE day IN ({DAYS})"),
+        ("DATE", f"f FULL JOIN (SELECT DATE '2027-01-01' AS day) USING (day) WHERE day IN ({DAYS})"),
+        ("DATE", f"range(9) r(id) WHERE id IN (SELECT id FROM {LATEST} WHERE day IN ({DAYS}))"),
+    ],
+)
+def test_a_listed_day_is_waited_for(late, kind, source):
+    load = FEED.format(kind) + f"COPY (SELECT id::BIGINT AS id FROM {source}) TO 'out' STORED AS DELTA"
+    answer(late, "COPY (SELECT 7 AS id) TO 'out' STORED AS DELTA")
+    assert re.search(r"the query reads .*02.*, which has no file", alone(late, load).stderr)
+    assert answer(late, "FROM './out'") == ["7"]
+    deliver(late, 2)
+    answer(late, load)
+    assert answer(late, "FROM './out' ORDER BY id") == ["1", "2", "3"]
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        f"f WHERE day IN ({DATES}) AND day <> DATE '2027-01-02'",
+        "f WHERE day NOT IN ('2027-01-02', '2027-01-04', '2027-01-05', '2027-01-06')",
+        "f WHERE day IN ('2027-01-01', '2027-01-03') AND day::DATE IN (DATE '2027-01-01', DATE '2027-01-03')",
+        "f GROUP BY id HAVING count(day) IN (1, 2)",
+        f"{LATEST} WHERE kg IN (5, 6)",
+    ],
+)
+def test_a_day_that_no_filter_wants_may_be_missing(late, source):
+    for _ in range(2):
+        answer(late, FEED.format("TEXT") + f"COPY (SELECT id FROM {source}) TO 'out' STORED AS DELTA")
+    assert answer(late, "FROM './out' ORDER BY id") == ["1", "3"]
+
+
+def test_a_success_file_stands_for_a_day_that_a_later_filter_lists(late):
+    folder_of(late, "in/day=2027-01-02", {"_SUCCESS": ""})
+    load = f"COPY (SELECT id FROM {LATEST} WHERE day IN ({DATES})) TO 'out' STORED AS DELTA"
+    for _ in range(2):
+        answer(late, FEED.format("TEXT") + load)
+    assert answer(late, "FROM './out' ORDER BY id") == ["1", "3"]
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        "UPDATE t SET kg = (SELECT max(kg) FROM s WHERE s.id = t.id)",
+        "MERGE INTO t USING s ON s.id = t.id WHEN MATCHED THEN UPDATE SET kg = s.kg"
+        " WHEN NOT MATCHED BY SOURCE THEN UPDATE SET kg = NULL",
+        "INSERT OVERWRITE t SELECT t.id, s.kg, t.day FROM t LEFT JOIN s ON s.id = t.id",
+    ],
+    ids=["update", "merge", "overwrite"],
+)
+def test_a_missing_day_changes_no_row_of_its_stored_partition(late, write):
+    stored = "SELECT id, 1 AS kg, make_date(2027, 1, id) AS day FROM range(1, 4) r(id)"
+    rows(in_warehouse(late, f"CREATE TABLE t PARTITIONED BY (day) AS {stored}"))
+    write = FEED.format("DATE") + f"CREATE VIEW s AS FROM f WHERE day IN ({DAYS}); {write}"
+    assert is_refused(in_warehouse(late, write), "would change day=2027-01-02")
+    assert rows(in_warehouse(late, "SELECT kg FROM t")) == ["1", "1", "1"]
+    # A day that has no stored rows is not waited for.
+    rows(in_warehouse(late, "DELETE FROM t WHERE id = 2"))
+    rows(in_warehouse(late, write))
+    assert rows(in_warehouse(late, "SELECT kg FROM t")) == ["5", "5"]
