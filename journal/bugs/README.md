@@ -293,6 +293,8 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [A line without names emptied a table](a-line-without-names-emptied-a-table.md)
 - [A missing correction chose the rows to delete](a-missing-correction-chose-rows-to-delete.md)
 - [A missing day was noticed only by plain constants](a-missing-day-was-noticed-only-by-plain-constants.md)
+- [A missing day that a filter listed erased its rows](a-listed-day-went-unseen.md)
+- [A missing day's stored values were updated to NULL](a-missing-day-was-updated-to-null.md)
 - [A missing folder emptied a stored day that a join picked](a-missing-folder-emptied-a-stored-day.md)
 - [A namesake in another schema emptied a table](a-namesake-in-another-schema-emptied-a-table.md)
 - [A server's message that named the day passed for a row](a-message-that-named-the-day-passed-for-a-row.md)
@@ -335,6 +337,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [`IS NULL` skipped a Delta file whose NULLs nobody had counted](uncounted-nulls-were-skipped.md)
 - [A bound that had wrapped round hid rows](a-wrapped-bound-hid-rows.md)
 - [A column was NULL although its value was there, or held another column's](columns-were-matched-wrongly.md)
+- [A commit file with only a newline was read as a commit that changes nothing](a-blank-commit-file-was-passed-over.md)
 - [A commit file without bytes was read as a commit that changes nothing](an-empty-commit-file-was-passed-over.md)
 - [A damaged commit gave other rows](a-damaged-commit-gave-other-rows.md)
 - [A Delta file was skipped by a bound whose offset from UTC lacked its seconds](bounds-with-cut-offsets.md)
@@ -856,14 +859,17 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 
 - [A batch of two rows was refused, and no guide said so](a-batch-of-two-rows-was-refused-unsaid.md)
 - [A bound UUID matched no ingested one](a-bound-uuid-matched-nothing.md)
+- [A parameter in brackets lost digits in a cast](a-bracketed-parameter-lost-digits.md)
 - [A cast of a parameter changed its other uses](a-cast-of-a-parameter-changed-its-other-uses.md)
 - [A driver's rollback gives no error](a-rollback-gives-no-error.md)
 - [A driver's script stored only its last view](a-drivers-script-stored-only-its-last-view.md)
 - [A driver's view before a new table was not stored](a-view-before-a-new-table-was-not-stored.md)
+- [A failed batch took back its request for read-only](a-failed-batch-took-back-read-only.md)
 - [A Flight query ends when nobody waits for it](a-flight-query-needs-its-waiter.md)
 - [A prepared statement outlived its table's columns](a-prepared-statement-outlived-its-columns.md)
 - [A query of `pg_catalog` had other arithmetic](the-catalogs-queries-had-other-arithmetic.md)
 - [A write followed a refused `BEGIN`](a-write-followed-a-refused-begin.md)
+- [ADBC wrote after a refused `BEGIN` and a restart](adbc-wrote-after-a-begin-and-a-restart.md)
 - [ADBC wrote after a commit that had timed out](adbc-wrote-after-a-timed-out-commit.md)
 - [ADBC wrote while its program took itself to be in a transaction](adbc-wrote-when-it-took-itself-for-a-transaction.md)
 - [ADBC took its headers late](adbc-took-its-headers-late.md)

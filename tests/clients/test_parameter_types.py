@@ -161,6 +161,24 @@ def test_a_cast_that_a_driver_adds_loses_no_digits(session):
     assert answer(session, "SELECT $1::REAL, $2::NUMERIC(3, 2)", "0.3", "0.1234567890123") == [(0.3, Decimal("0.12"))]
 
 
+@pytest.mark.parametrize(
+    "cast",
+    [
+        "($1)::NUMERIC",
+        "CAST((($1)) AS DECIMAL)",
+        "($1)::FLOAT",
+        "CAST(-$1 AS NUMERIC)",
+        "$1::TEXT::NUMERIC",
+        "$1::DOUBLE PRECISION::FLOAT",
+        "CAST(CAST($1 AS NUMERIC(20, 13)) AS NUMERIC)",
+    ],
+)
+def test_no_bracket_sign_or_other_cast_hides_a_cast_that_loses_digits(session, cast):
+    with pytest.raises(psycopg.Error, match="would lose digits"):
+        session.execute(f"SELECT {cast}", [Decimal("0.1234567891234")])
+    assert answer(session, f"SELECT abs({cast})", Decimal("0.5")) == [(0.5,)]
+
+
 def test_a_cast_of_an_expression_is_not_taken_for_one_of_its_last_parameter(session):
     assert answer(session, "SELECT round((3 * $1)::NUMERIC, 2), CAST(5 * $2 AS FLOAT)", 1 / 3, 0.1) == [(1, 0.5)]
 

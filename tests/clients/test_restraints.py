@@ -44,6 +44,8 @@ def test_no_write_follows_a_refused_begin(cluster, begin):
         ["SET default_transaction_read_only = on; SET work_mem = '1GB'"],
         ["SET work_mem = '1GB'; SET default_transaction_read_only = on"],
         ["SET work_mem = '1GB'; SET default_transaction_read_only /* no writes */ = on"],
+        ["SET default_transaction_read_only = on; SET LOCAL default_transaction_read_only = off"],
+        ["SET default_transaction_read_only = on; SELECT nothing; SET default_transaction_read_only = off"],
         ["BEGIN", "SET work_mem = '1GB'", "SET default_transaction_read_only = on", "COMMIT"],
         ["BEGIN", "SET default_transaction_read_only = on", "SET work_mem = '1GB'", "COMMIT"],
     ],

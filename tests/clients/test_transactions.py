@@ -1,7 +1,7 @@
 """An ADBC connection without autocommit is in a transaction, which may only read."""
 
 import threading
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from types import SimpleNamespace
 
 import pandas
@@ -10,6 +10,7 @@ import pytest
 from adbc_driver_flightsql import dbapi
 from adbc_driver_manager import Error as DriverError
 from faults.relay import Relay
+from harness.open_bugs import open_bug
 from harness.site import SMALL, Site, query, wait_until
 from pyarrow import flight
 
@@ -111,6 +112,31 @@ def test_adbc_does_not_write_after_its_begin_was_refused(cluster, begin, breaks)
         with pytest.raises(DriverError, match="connect again"):
             cursor.execute("DELETE FROM t")
     assert query(cluster, "FROM t ORDER BY 1") == ["1", "2"]
+
+
+STREAMED = open_bug("loss", "the DELETE has run")
+
+
+@pytest.mark.parametrize(
+    "begin",
+    [
+        pytest.param(lambda cursor: cursor.execute("BEGIN"), id="execute"),
+        pytest.param(lambda cursor: cursor.executescript("BEGIN"), id="executescript", marks=STREAMED),
+    ],
+)
+def test_a_refused_begin_outlasts_a_restart(cluster, begin):
+    with connect(cluster, autocommit=True) as link:
+        with link.cursor() as cursor:
+            cursor.execute("SELECT 1").fetchall()
+            with pytest.raises(DriverError):
+                begin(cursor)
+        cluster.leader.kill()
+        cluster.leader.wait()
+        restart(cluster)
+        wait_until(lambda: is_back(link), "the driver to connect")
+        with link.cursor() as cursor, suppress(DriverError):
+            cursor.execute("DELETE FROM t").fetchall()
+    assert query(cluster, "FROM t") == ["1"], "the DELETE has run"
 
 
 @contextmanager

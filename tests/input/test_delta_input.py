@@ -102,6 +102,9 @@ def test_an_empty_commit_file_is_damage_unless_a_checkpoint_stands_for_it(cluste
     text = (file := tmp_path / f"_delta_log/{version:020}.json").read_text()
     file.write_text("")
     assert f"version {version} is empty" in cluster.run(select(tmp_path), code=FAILED).stderr
+    for blank in "\n", " \r\n" * 300:
+        file.write_text(blank)
+        assert f"{file.name} is blank" in cluster.run(select(tmp_path), code=FAILED).stderr
     file.write_text(text)
     deltalake.DeltaTable(tmp_path).create_checkpoint()
     file.write_text("")

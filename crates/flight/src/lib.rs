@@ -141,7 +141,7 @@ async fn handshake(request: Request) -> Response {
 impl Call {
     async fn flight_info(&self, descriptor: FlightDescriptor) -> Result<Replies<FlightInfo>> {
         let (command, mut info) = (unpack(&descriptor.cmd)?, FlightInfo::new().with_ordered(true));
-        self.notice(&command);
+        self.notice(&command)?;
         let is_opening = self.is_opening(&command);
         let ticket = match query::statement_of(&command)? {
             // A query's schema is left to its stream, so that its tables need not be listed twice.
@@ -194,7 +194,7 @@ impl Call {
         let nameless =
             || invalid("the driver has sent no command, as for data without any batch: give it one empty batch");
         let command = unpack(&first.flight_descriptor.as_ref().ok_or_else(nameless)?.cmd)?;
-        self.notice(&command);
+        self.notice(&command)?;
         let reply = |message: Vec<u8>| Ok(one(PutResult { app_metadata: message.into() }));
         if let Command::CommandStatementIngest(ingest) = command {
             return reply(DoPutUpdateResult { record_count: self.ingest(ingest, first, rest).await? }.encode_to_vec());
@@ -215,7 +215,8 @@ impl Call {
     }
 
     async fn act(&self, action: Action) -> Result<Replies<arrow_flight::Result>> {
-        let command = unpack(&action.body).inspect(|command| self.notice(command));
+        let command = unpack(&action.body);
+        command.iter().try_for_each(|command| self.notice(command))?;
         let body = match (action.r#type.as_str(), command) {
             ("CreatePreparedStatement", Ok(Command::ActionCreatePreparedStatementRequest(request))) => {
                 pack(self.prepare(request.query).await?)

@@ -13,7 +13,7 @@ use reweave_session::Session;
 use tonic::Status;
 
 use crate::query::Call;
-use crate::replies::{Result, invalid};
+use crate::replies::{Result, invalid, unsupported};
 use crate::standing::{AUTOCOMMIT, IN_DOUBT, Standing};
 
 #[derive(Clone, Default)]
@@ -149,13 +149,13 @@ impl Call {
     }
 
     /// A driver connects anew without a word, as after a restart. Its next statement then tells of the transaction.
-    pub fn notice(&self, command: &Command) {
+    pub fn notice(&self, command: &Command) -> Result<()> {
         let (id, statement) = match command {
             Command::CommandStatementQuery(it) => (&it.transaction_id, &*it.query),
             Command::CommandStatementUpdate(it) => (&it.transaction_id, &*it.query),
             Command::CommandStatementIngest(it) => (&it.transaction_id, ""),
             Command::ActionCreatePreparedStatementRequest(it) => (&it.transaction_id, &*it.query),
-            _ => return,
+            _ => return Ok(()),
         };
         // A BEGIN in SQL is refused, but its program may go on as if it were not.
         let begins = |statement: &str| {
@@ -163,13 +163,21 @@ impl Call {
             ["begin", "start"].iter().any(|it| verb.eq_ignore_ascii_case(it))
         };
         let (ended, last) = reweave_sql::split(statement);
-        if ended.into_iter().chain([last]).any(begins) {
+        let has_begin = ended.into_iter().chain([last]).any(begins);
+        if has_begin {
             self.note_request_to_begin();
         }
         if id.as_ref().is_some_and(|id| !id.is_empty()) {
             self.connection.with(|known| known.session.begin());
         } else {
             self.decide();
+        }
+        // If preparing is refused with this code, a cursor tries to run the statement unprepared. The answer to that is no stream,
+        // so the driver takes its word.
+        if has_begin {
+            Err(unsupported("BEGIN here: nothing was run, and ADBC must connect again to write"))
+        } else {
+            Ok(())
         }
     }
 

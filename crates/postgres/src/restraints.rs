@@ -8,11 +8,12 @@ use crate::settings::truth_of;
 
 const READ_ONLY: &str = "default_transaction_read_only";
 
-/// The last that was asked of each, if anything.
 #[derive(Clone, Copy, Default)]
 pub struct Restraints {
+    /// The last that was asked, if anything.
     is_in_transaction: Option<bool>,
-    is_read_only: Option<bool>,
+    /// No later statement of a failed batch takes this back, since that one may not have run.
+    is_read_only: bool,
 }
 
 impl Restraints {
@@ -26,21 +27,21 @@ impl Restraints {
             _ => None,
         };
         let is_read_only = match &*verb {
-            "set" if has("characteristics") => has("only").then_some(true).or(has("write").then_some(false)),
+            "set" if has("characteristics") => has("only"),
             _ if verb == "set" || verb == "select" && has("set_config") => {
                 let mut rest = words().skip_while(|it| !it.eq_ignore_ascii_case(READ_ONLY));
                 let is_off = |value: &str| truth_of(value) == Some(false) || value.eq_ignore_ascii_case("default");
                 // Any other word may be the value, since a comment's words are among them.
-                rest.next().map(|_| !rest.all(|it| it.eq_ignore_ascii_case("to") || is_off(it)))
+                rest.next().is_some() && !rest.all(|it| it.eq_ignore_ascii_case("to") || is_off(it))
             }
-            _ => None,
+            _ => false,
         };
         Restraints { is_in_transaction, is_read_only }
     }
 
     pub fn add(&mut self, later: Restraints) {
         self.is_in_transaction = later.is_in_transaction.or(self.is_in_transaction);
-        self.is_read_only = later.is_read_only.or(self.is_read_only);
+        self.is_read_only |= later.is_read_only;
     }
 }
 
@@ -51,7 +52,7 @@ impl Connection {
             self.session.begin();
             self.session.transaction.has_failed = true;
         }
-        if asked.is_read_only == Some(true) {
+        if asked.is_read_only {
             self.session.forbid_writes();
         }
     }

@@ -153,6 +153,10 @@ fn is_parquet(file: &[u8]) -> bool {
 }
 
 pub async fn check(name: &str, file: Bytes) -> Result<Decoding> {
+    // The library would take it for a commit that changed nothing. One without bytes is refused by its size, as the log is loaded.
+    if name.ends_with(".json") && !file.is_empty() && file.trim_ascii().is_empty() {
+        return Err(Error::Data(format!("its log is damaged: {name} is blank")));
+    }
     let Some(guard) = GUARD.get().filter(|_| is_parquet(&file) || file.len() > HARMLESS_JSON_BYTES) else {
         return Ok(Decoding::Light);
     };
