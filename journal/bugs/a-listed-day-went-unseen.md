@@ -15,6 +15,7 @@ That value is computed for each folder, and each constant must turn up. This als
 Only a plain list at the scan still shows that *no* folder can be missing, which lifts the third rule.
 
 **Cost.** A list of computed values, such as `month(day) IN (1, 2, 3)`, needs a folder for each, or `may_be_empty`.
+An overwrite that lists 2,000 folders of one row took 0.45 to 0.47 s, for 0.38 to 0.43 s before (three alternating runs, on a loaded machine).
 
 **What is left.** The optimizer makes a range of `year(day) = 2027`. A day that is missing from a range is [not noticed](../blank-and-missing-input.md#deciding-at-the-commit).
 
