@@ -9,7 +9,7 @@ use std::iter;
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::compute::take;
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use itertools::Itertools;
 
 use crate::batches::{BATCH_BYTES, BATCH_ROWS, Batches, bytes_in};
@@ -80,6 +80,9 @@ impl Indexed {
                     }
                 }
                 Ok(arrow::array::make_array(copy.freeze()))
+            }
+            Some(places) if self.is_constant() && self.values.data_type().is_primitive() => {
+                ScalarValue::try_from_array(&self.values, 0)?.to_array_of_size(places.len())
             }
             Some(places) => Ok(take(&self.values, places, None)?),
             None => Ok(self.values.clone()),

@@ -19,7 +19,7 @@ use datafusion::common::Result;
 use datafusion::physical_plan::aggregates::group_values::new_group_values;
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use itertools::Itertools;
-use reweave_shuffle::{SortKey, encode_order, prefetch, with_wide_vectors};
+use reweave_shuffle::{SortKey, encode_order, prefetch, with_widest_vectors};
 
 use crate::batches::{BATCH_ROWS, Batches, bytes_of};
 use crate::expression::schema_of;
@@ -399,7 +399,11 @@ impl Digit {
     /// Puts the values of the rows from `start` on into their words, whose bits at `shift` are still zero.
     fn add_to<W: Word>(&self, words: &mut [W], start: usize, shift: u32) {
         let ordinals = &self.ordinals.values()[start..];
-        words.iter_mut().zip(ordinals).for_each(|(word, &ordinal)| *word ^= W::from(self.of_ordinal(ordinal)) << shift);
+        let (pairs, inversion, base) = (words.iter_mut().zip(ordinals), self.inversion, self.base);
+        with_widest_vectors(
+            #[inline(always)]
+            move || pairs.for_each(|(word, &it)| *word ^= W::from((it as u64 ^ inversion).wrapping_sub(base)) << shift),
+        );
         if let Some(nulls) = self.ordinals.nulls() {
             // What lay under a NULL may have spoiled any bit. Adding it again takes it away.
             for row in (!&nulls.inner().slice(start, words.len())).set_indices() {
@@ -416,7 +420,7 @@ pub(crate) fn range_of<T: ArrowPrimitiveType<Native: Ord + Into<i64>>>(
     let of_stretch = |(start, end): (usize, usize)| {
         let values = &array.values()[start..end];
         let first = *values.first()?;
-        let (min, max) = with_wide_vectors(
+        let (min, max) = with_widest_vectors(
             #[inline(always)]
             || values.iter().fold((first, first), |(min, max), &value| (min.min(value), max.max(value))),
         );

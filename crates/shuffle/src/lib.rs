@@ -42,6 +42,7 @@ use std::ops::Range;
 
 pub use block::{Chain, Corrupt, extend_chain, split_by_bucket, verify, whole_blocks};
 pub use census::{Census, Counted, Detail};
+pub use integers::least_and_most;
 pub use output::{Output, Span};
 pub use processor::{prefetch, with_wide_vectors, with_widest_vectors};
 pub use reader::{Reader, Staged};

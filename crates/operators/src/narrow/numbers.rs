@@ -12,7 +12,7 @@ use arrow::util::bit_chunk_iterator::BitChunks;
 use datafusion::common::Result;
 use itertools::Itertools;
 use reweave_functions::Divisor;
-use reweave_shuffle::with_wide_vectors;
+use reweave_shuffle::{least_and_most, with_wide_vectors, with_widest_vectors};
 
 use crate::packed_keys::as_integers;
 
@@ -76,11 +76,7 @@ impl Numbers {
     /// The same numbers, with the least range that holds them.
     pub fn measured(self) -> Self {
         let Some(values) = self.values.as_deref().filter(|values| !values.is_empty()) else { return self };
-        let range = with_wide_vectors(
-            #[inline(always)]
-            || values.iter().fold((i64::MAX, i64::MIN), |(min, max), &value| (min.min(value), max.max(value))),
-        );
-        Self { range, ..self }
+        Self { range: least_and_most(values), ..self }
     }
 
     pub fn with_nulls(self, nulls: Option<NullBuffer>) -> Self {
@@ -165,6 +161,11 @@ impl Numbers {
 
     /// These numbers for the rows that are `chosen`, and the others for the rest.
     pub fn or_else(self, chosen: &BooleanBuffer, other: Self) -> Self {
+        match chosen.count_set_bits() {
+            0 => return other,
+            all if all == chosen.len() => return self,
+            _ => {}
+        }
         let range = (self.range.0.min(other.range.0), self.range.1.max(other.range.1));
         let valid_among = |numbers: &Self, rows: BooleanBuffer| match &numbers.nulls {
             Some(nulls) => &rows & nulls.inner(),
@@ -176,7 +177,7 @@ impl Numbers {
         let others = other.values.as_deref().map(|others| others.chunks(64));
         let constant = [other.range.0; 64];
         let others = others.into_iter().flatten().chain(std::iter::repeat(&constant[..]));
-        with_wide_vectors(
+        with_widest_vectors(
             #[inline(always)]
             || {
                 for ((values, others), bits) in values.chunks_mut(64).zip(others).zip(chosen.bit_chunks().iter_padded())
@@ -222,7 +223,7 @@ impl Numbers {
         }
         if let Some(nulls) = &self.nulls {
             let valid = BitChunks::new(nulls.validity(), nulls.offset() + start, room.len());
-            with_wide_vectors(
+            with_widest_vectors(
                 #[inline(always)]
                 || {
                     for (values, bits) in room.chunks_mut(64).zip(valid.iter_padded()) {
@@ -254,7 +255,7 @@ impl Numbers {
 
     fn map(self, compute: impl Fn(i64) -> i64) -> Option<ScalarBuffer<i64>> {
         let mut values = owned(self.values?);
-        with_wide_vectors(
+        with_widest_vectors(
             #[inline(always)]
             || values.iter_mut().for_each(move |value| *value = compute(*value)),
         );
@@ -268,7 +269,7 @@ impl Numbers {
             (true, None) => return self.map(move |a| compute(a, b)),
             (false, _) => return other.map(move |b| compute(a, b)),
         };
-        with_wide_vectors(
+        with_widest_vectors(
             #[inline(always)]
             || left.iter_mut().zip(right.iter()).for_each(move |(a, &b)| *a = compute(*a, b)),
         );
@@ -338,7 +339,7 @@ fn in_doubles(divisor: Divisor, choose: impl Fn(f64, f64) -> f64) -> impl Fn(i64
 /// A bit for each pair of values.
 pub(crate) fn bits_of<T: ArrowNativeType>(left: &[T], right: &[T], holds: impl Fn(T, T) -> bool) -> BooleanBuffer {
     let mut words = vec![0_u64; left.len().div_ceil(64)];
-    with_wide_vectors(
+    with_widest_vectors(
         #[inline(always)]
         || {
             for ((word, left), right) in words.iter_mut().zip(left.as_chunks::<64>().0).zip(right.as_chunks::<64>().0) {
