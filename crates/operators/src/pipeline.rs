@@ -30,7 +30,7 @@ use crate::spill::Spillable;
 use crate::streams::execute;
 use crate::text_keys::TextKeys;
 use crate::window::tally;
-use crate::{Aggregate, Emit, Expression, Node, Operator, sort};
+use crate::{Aggregate, Emit, Expression, Node, Operator, repeats, sort};
 
 /// What the leaves of a task's tree draw on.
 pub(crate) struct Sources {
@@ -144,7 +144,7 @@ fn open_operator(node: &Node, sources: &mut Sources) -> Result<Batches> {
             let candidates = sort::candidates(inputs.remove(0), &input_schemas[0], &keys, fetch as usize, memory);
             limit(open_holder(&node.operator, vec![candidates], input_schemas, output, sources), 0, Some(fetch))
         }
-        Operator::Aggregate(aggregate @ Aggregate { emit: Emit::Partial { flush_bytes }, .. }) => {
+        Operator::Aggregate(aggregate @ Aggregate { emit: Emit::Partial { flush_bytes, .. }, .. }) => {
             let copies = keys_of_copies(&node.inputs[0], &aggregate.keys)?;
             let (input, most_bytes) = (input_schemas[0].clone(), flush_bytes as usize / 2);
             TextKeys { aggregate, input, copies, output, memory, most_bytes }.open(inputs.remove(0))?
@@ -180,6 +180,7 @@ fn open_holder(
         Operator::Sort { keys, .. } => Some((0, vec![by(&[], keys)])),
         Operator::Join(join) => Some((join.build, join.keys.iter().map(|keys| by(keys, &[])).collect())),
         Operator::Aggregate(aggregate) => Some((0, vec![by(&aggregate.keys, &[])])),
+        Operator::BlankRepeats { keys, values } => Some((0, vec![by(&(0..keys + values).collect_vec(), &[])])),
         Operator::Window(window) if inputs.len() == 1 => Some((0, vec![by(&window.keys, &[])])),
         _ => None,
     };
@@ -192,6 +193,15 @@ fn open_holder(
             Operator::Join(join) => return join.open(inputs, schemas, output, memory),
             Operator::Aggregate(it) => {
                 return it.clone().open(inputs.remove(0), &schemas[0], Vec::new(), output, memory);
+            }
+            &Operator::BlankRepeats { keys, values } => {
+                let rows = output.of_each(repeats::blank(inputs.remove(0), &schemas[0], [keys, values], memory)?);
+                // No row may come out while it could still have to spill.
+                return Ok(if all_equal {
+                    rows
+                } else {
+                    Box::new(rows.collect::<Result<Vec<_>>>()?.into_iter().map(Ok))
+                });
             }
             Operator::Sort { keys, .. } => sort::sort(inputs.remove(0), &schemas[0], keys, usize::MAX, &output, memory),
             Operator::Window(window) => return window.evaluate(inputs, schemas, output, memory),

@@ -84,6 +84,11 @@ pub enum Operator {
     /// Appends whether each row passes the Bloom filter that is its second input.
     TestBloomFilter(BloomFilter),
     Aggregate(Aggregate),
+    /// The rows begin with so many keys and values. It makes the values NULL in each row that repeats all of those.
+    BlankRepeats {
+        keys: usize,
+        values: usize,
+    },
     /// Appends a column for each call. For a piece of a key, more inputs give the summaries before and after it.
     Window(Window),
     /// Reduces a piece of a hot key to the summary that its other pieces need. It takes the same inputs as `Window`,

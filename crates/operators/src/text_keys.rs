@@ -263,7 +263,7 @@ mod tests {
             Ok(batch_with_encodings(&schema, vec![cast(&plain, &data_type)?, numbers], plain.len())?)
         };
         let input = Box::new((0..6).map(batch).collect_vec().into_iter());
-        let aggregate = Aggregate { keys: vec![1, 0], calls: Vec::new(), emit: Emit::Partial { flush_bytes: 1 << 30 } };
+        let aggregate = Aggregate { keys: vec![1, 0], calls: Vec::new(), emit: Emit::partial(1 << 30) };
         let output = Selection { columns: vec![1, 0], schema: schema.clone() };
         let keys =
             TextKeys { aggregate, input: schema.clone(), copies: Vec::new(), output, memory: PLENTY, most_bytes };

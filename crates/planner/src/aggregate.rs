@@ -2,7 +2,7 @@
 //!
 //! Each task first reduces its own rows to partial states, so a hot key reaches the shuffle as about one row from each
 //! task. `DISTINCT` becomes a grouping of its own, by the keys *and* the value, which spreads a hot key's values
-//! evenly. Grouping sets, and several different `DISTINCT`s, copy each row once for each set, with NULL in the columns
+//! evenly. The plain calls beside it are computed in the same pass. Grouping sets, and several different `DISTINCT`s, copy each row once for each set, with NULL in the columns
 //! that the set must not see. Many `DISTINCT`s are [stacked](crate::stacked_calls), so that the copies stay narrow.
 //!
 //! Functions whose state grows with their rows, such as `array_agg`, are split only if they have [one order](crate::sorted_lists).
@@ -128,7 +128,7 @@ impl Planner<'_> {
             let mut blank = self.one_row().await?.project(nulls)?;
             if calls.iter().all(|call| is_algebraic(&call.func) && !call.params.distinct) {
                 // Each task first groups by all the keys, so that it copies its groups for each set and not its rows.
-                let emit = Emit::Partial { flush_bytes: self.settings.flush_bytes() };
+                let emit = Emit::partial(self.settings.flush_bytes());
                 let finest = Aggregate { keys, calls: plain_calls, emit };
                 let reduced = |rows: Fragment| rows.try_map(|rows| aggregate_node(rows, &finest));
                 (rows, blank) = (reduced(rows)?, reduced(blank)?);
@@ -184,6 +184,7 @@ impl Planner<'_> {
             layout.extend(values.iter().map(|&value| (value, Some(copy))));
         }
         let grouped = layout.len();
+        let values = if can_part_states_from_values(&terms)? { grouped - keys.len() } else { 0 };
         let mut plain = Vec::new();
         for term in &mut terms {
             let copy = value_sets.iter().position(|values| *values == term.columns).filter(|_| term.function.distinct);
@@ -217,13 +218,25 @@ impl Planner<'_> {
         };
         let calls = terms.into_iter().filter_map(finish).collect();
         let names = names.iter().cloned().pad_using(grouped, |_| "value".to_owned()).collect_vec();
-        Ok((self.reduce(rows.try_map(|rows| project(rows, &lists))?, by_value, &names).await?, calls))
+        let rows = rows.try_map(|rows| project(rows, &lists))?;
+        Ok((self.reduce_with_values(rows, by_value, values, &names).await?, calls))
     }
 
     /// Runs an aggregate of algebraic calls over all the rows.
     pub(crate) async fn reduce(&self, rows: Fragment, aggregate: Aggregate, names: &[String]) -> Result<Fragment> {
-        let partial =
-            Aggregate { emit: Emit::Partial { flush_bytes: self.settings.flush_bytes() }, ..aggregate.clone() };
+        self.reduce_with_values(rows, aggregate, 0, names).await
+    }
+
+    /// The same, with `values` as in [`Emit::Partial`]. If there are any, the groups whose values are NULL may repeat.
+    async fn reduce_with_values(
+        &self,
+        rows: Fragment,
+        aggregate: Aggregate,
+        values: usize,
+        names: &[String],
+    ) -> Result<Fragment> {
+        let emit = Emit::Partial { flush_bytes: self.settings.flush_bytes(), values };
+        let partial = Aggregate { emit, ..aggregate.clone() };
         let bytes = if aggregate.keys.is_empty() { 0 } else { rows.bytes / SHRINKAGE };
         let states = Fragment { bytes, ..rows.try_map(|rows| aggregate_node(rows, &partial))?.step("aggregate") };
         let finish = merging(&aggregate, aggregate.emit)?;
@@ -233,8 +246,10 @@ impl Planner<'_> {
         // false rows.
         let shrink = if key_groups.was_repartitioned() { unshrunk } else { first_bucket };
         let node = |aggregate: &Aggregate| aggregate_node(reader(&key_groups.exchange.types), aggregate);
-        let (finished, hot) =
-            (TaskGroup::new(node(&finish)?, key_groups.whole_tasks(), shrink), key_groups.hot_tasks());
+        let blank_repeats = Operator::BlankRepeats { keys: finish.keys.len() - values, values };
+        let whole =
+            if values > 0 { extend(reader(&key_groups.exchange.types), blank_repeats, &[]) } else { node(&finish)? };
+        let (finished, hot) = (TaskGroup::new(whole, key_groups.whole_tasks(), shrink), key_groups.hot_tasks());
         if hot.is_empty() {
             return Ok(key_groups.fragment(vec![finished]).step("merge"));
         }
@@ -280,7 +295,7 @@ impl Planner<'_> {
             let partial = Aggregate {
                 keys: narrow(distribution.keys.iter_mut().chain(values)),
                 calls: totals.iter().map(|term| term.call()).collect(),
-                emit: Emit::Partial { flush_bytes: self.settings.flush_bytes() },
+                emit: Emit::partial(self.settings.flush_bytes()),
             };
             rows = rows.try_map(|rows| aggregate_node(rows, &partial))?;
             merges = merging(&partial, Emit::Values)?.calls.into_iter();
@@ -339,6 +354,17 @@ fn expand_sets(
 /// The different lists of columns that the `DISTINCT` calls take.
 pub fn value_sets(terms: &[Term]) -> Vec<Vec<usize>> {
     terms.iter().filter(|term| term.function.distinct).map(|term| term.columns.clone()).unique().collect()
+}
+
+/// Whether the plain calls' states may travel beside NULL in place of the `DISTINCT` values, and would gain by it. A
+/// `DISTINCT`'s filter has a state for each value. Counts alone take next to no room, and other states must be small when empty.
+fn can_part_states_from_values(terms: &[Term]) -> Result<bool> {
+    let (distinct, plain): (Vec<_>, Vec<_>) = terms.iter().partition(|term| term.function.distinct);
+    let skips_nulls = |term: &&Term| is_total(&term.function.name) && term.inputs().len() == 1;
+    let states: Vec<_> = plain.iter().map(|term| term.function.state_types()).flatten_ok().try_collect()?;
+    Ok(distinct.iter().all(skips_nulls)
+        && plain.iter().any(|term| term.function.name != "count")
+        && states.iter().all(|state| state.is_primitive() || matches!(state, DataType::Boolean | DataType::Utf8)))
 }
 
 /// A call whose one state is its result.

@@ -63,6 +63,7 @@ fn label_of(operator: &Operator, plan: Option<&LogicalPlan>) -> String {
         Operator::Aggregate(it) if it.calls.is_empty() => "distinct",
         Operator::Aggregate(it) if matches!(it.emit, Emit::Values) => "aggregate",
         Operator::Aggregate(_) => "partial aggregate",
+        Operator::BlankRepeats { .. } => "keep each distinct value once",
         Operator::Window(_) => "window",
         Operator::Summarize(_) | Operator::SummarizeTallies { .. } => "summarize a window",
         Operator::AddTallies(_) => "add up counts",

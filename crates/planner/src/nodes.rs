@@ -74,7 +74,7 @@ pub fn distinct(input: Node, flush_bytes: Option<u64>) -> Node {
     if input.types.is_empty() {
         return extend(input, Operator::Limit { skip: 0, fetch: Some(1) }, &[]);
     }
-    let emit = flush_bytes.map_or(Emit::Values, |flush_bytes| Emit::Partial { flush_bytes });
+    let emit = flush_bytes.map_or(Emit::Values, Emit::partial);
     let aggregate = Aggregate { keys: (0..input.types.len()).collect(), calls: Vec::new(), emit };
     extend(input, Operator::Aggregate(aggregate), &[])
 }

@@ -49,7 +49,7 @@ impl Planner<'_> {
 
     /// Counts the different rows of each sampling task.
     async fn has_few_keys(&self, keys: Fragment) -> Result<bool> {
-        let emit = Emit::Partial { flush_bytes: self.settings.flush_bytes() };
+        let emit = Emit::partial(self.settings.flush_bytes());
         let distinct = Aggregate { keys: (0..keys.types().len()).collect(), calls: Vec::new(), emit };
         let sampling = keys.try_map(|keys| aggregate_node(keys, &distinct))?.into_sample();
         let finished = self.run(sampling, "sample", |_| Sink::Discard).await?;

@@ -91,6 +91,11 @@ impl Layout {
             let own = field.lanes();
             append_values(&column.values, &mut lanes[own.clone()], &mut self.long_strings);
             if let Some((nulls, (flags, bit))) = column.nulls.as_ref().zip(field.null_flag) {
+                if nulls.null_count() == nulls.len() {
+                    lanes[flags][held..].iter_mut().for_each(|flags| *flags |= bit);
+                    lanes[own].iter_mut().filter(|_| field.form != Form::Text).for_each(|lane| lane[held..].fill(0));
+                    continue;
+                }
                 let rows = column.null_rows();
                 rows.iter().for_each(|row| lanes[flags][held + row] |= bit);
                 // A NULL takes a valid row's value, which does not widen the lane's range. A NULL text is empty.

@@ -12,7 +12,7 @@ pub const DIGEST: u64 = 1;
 /// What a line of scans takes uncompressed.
 const BYTES_PER_SCAN: u64 = 200;
 const HUBS: u32 = 400;
-/// What the nightly job's partial aggregates keep of their rows.
+/// What each step of the nightly job's aggregate is taken to keep of its rows.
 const AGGREGATE_SHARE: f64 = 0.04;
 
 fn width(node: &Node) -> u64 {
@@ -26,7 +26,7 @@ fn rows_out(node: &Node, bytes: u64) -> f64 {
     match &node.operator {
         Operator::Scan { .. } => (bytes / if is_text(node) { BYTES_PER_SCAN } else { width(node) }) as f64,
         Operator::Read { stored } => (bytes / width(&Node { types: stored.clone(), ..node.clone() })) as f64,
-        Operator::Aggregate(_) => first_input() * AGGREGATE_SHARE,
+        Operator::Aggregate(_) | Operator::BlankRepeats { .. } => first_input() * AGGREGATE_SHARE,
         Operator::Summarize(_) => 3.0,
         Operator::AddTallies(work) => first_input().min(work.pieces.into()),
         _ => first_input(),

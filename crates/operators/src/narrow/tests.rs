@@ -267,7 +267,7 @@ fn totals_are_those_of_the_accumulators_alone() {
         };
         let plan = |emit| Aggregate { keys: keys.clone(), calls: calls.clone(), emit };
         let flush_bytes = draws.pick(&[1, u64::MAX]);
-        let states = aggregated(plan(Emit::Partial { flush_bytes }), batches.clone(), &keyed).unwrap();
+        let states = aggregated(plan(Emit::partial(flush_bytes)), batches.clone(), &keyed).unwrap();
         for given in
             [aggregated(plan(Emit::Values), batches, &keyed), aggregated(merging, states.clone(), &states[0].schema())]
         {

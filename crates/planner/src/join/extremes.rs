@@ -72,7 +72,7 @@ impl Extremes {
         let lists = (0..self.functions.len()).map(row_with).collect_vec();
         // The state of `min` or `max` is its value.
         let aggregate =
-            Aggregate { keys, calls: self.functions.iter().map(call).collect(), emit: Emit::Partial { flush_bytes } };
+            Aggregate { keys, calls: self.functions.iter().map(call).collect(), emit: Emit::partial(flush_bytes) };
         project(aggregate_node(rows, &aggregate)?, &lists)
     }
 }
