@@ -49,3 +49,50 @@ def test_lists_of_distinct_values_beside_totals_are_exact(cluster, tables, group
 def test_repeats_are_merged_before_they_are_shuffled_for_a_list(cluster, tables):
     result = tables.check(cluster, "SELECT string_agg(DISTINCT s, ',' ORDER BY s), count(*) FROM t GROUP BY k")
     assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 1000
+
+
+@pytest.fixture(scope="module")
+def crowded(tmp_path_factory):
+    """`k` has few values throughout, and `late` only at first."""
+    columns = """nullif(hash(i) % 50, 7)::INT AS k, 'k' || hash(i) % 50 AS name, if(i < 60000, 0, i) AS late,
+        if(i % 11 = 0 OR i // 20000 = 9, NULL, hash(i // 2) % 1000000007)::BIGINT AS v, 'v' || hash(i) % 90000 AS s,
+        nullif(hash(-i) % 1000000, 4)::BIGINT AS n"""
+    tables = Tables(tmp_path_factory.mktemp("crowded"))
+    return tables.add("t", f"SELECT {columns} FROM range(300000) r(i)", rows_per_file=150_000)
+
+
+BESIDE = """count(*) AS a, sum(n)::BIGINT AS b, min(s) AS c, max(n) FILTER (WHERE k = 3) AS d, avg(n) AS e,
+    bit_xor(n) AS f, bool_and(n > 9) AS g, sum(n::DOUBLE) FILTER (WHERE k = 4) AS h, var_pop(n % 7) AS i"""
+
+
+@pytest.mark.parametrize(
+    "groups", ["", "GROUP BY k", "GROUP BY name, k % 2", "GROUP BY late", "GROUP BY ROLLUP (k, name)"]
+)
+@pytest.mark.parametrize(
+    "calls",
+    [
+        SHARING,
+        "count(DISTINCT s) AS x, min(DISTINCT v) AS y, count(DISTINCT v) AS z",
+        "count(DISTINCT v) FILTER (WHERE n > 500000) AS x",
+    ],
+    ids=["one", "several", "filter"],
+)
+def test_plain_calls_beside_many_distinct_values_are_exact(cluster, crowded, calls, groups):
+    some = "HAVING count(*) > 1 OR max(n) % 100 = 0"
+    crowded.check(cluster, f"SELECT {calls.replace(' AS ', ' AS distinct_')}, {BESIDE} FROM t {groups} {some}")
+
+
+def test_many_distinct_values_are_shuffled_without_the_states_of_plain_calls(cluster, crowded):
+    def bytes_out(calls):
+        result = crowded.check(cluster, f"SELECT k, count(DISTINCT v) AS x {calls} FROM t GROUP BY k")
+        return sum(task["bytes_out"] for task in result.events.of("task_finished"))
+
+    assert bytes_out(", sum(n)::BIGINT AS a, min(n) AS b, max(n) AS c") < 1.5 * bytes_out("")
+
+
+def test_a_window_is_exact_when_its_shuffle_reorders_the_rows(cluster, crowded):
+    over = "OVER (PARTITION BY k % 2 ORDER BY n DESC NULLS LAST)"
+    ranked = f"SELECT k, n, hash_of_row, rank() {over} AS r, sum(k) {over} AS total FROM rows"
+    rows = "SELECT k, n, late * 7919 % 10007 AS hash_of_row FROM t WHERE k IS NOT NULL AND late > 0"
+    checks = "count(*), sum(r * hash_of_row)::BIGINT, sum(total * hash_of_row)::BIGINT, sum(n * hash_of_row)::BIGINT"
+    crowded.check(cluster, f"WITH rows AS ({rows}) SELECT k, {checks} FROM ({ranked}) GROUP BY k", partitions=2100)

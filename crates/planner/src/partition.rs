@@ -28,6 +28,9 @@ use crate::fragment::{Fragment, TaskGroup};
 use crate::settings::BUCKETS_PER_TASK;
 use crate::{Planner, Split};
 
+/// A shuffle with so many buckets is large enough to cross disks and a network, where a byte costs more than reordering a row.
+const BUCKETS_FOR_REORDERING: u32 = 2048;
+
 /// The rows of some keys, as one read for each task. Usually there is one read, of many small keys. A hot key has a
 /// group with several, which are its *pieces*.
 pub type KeyGroup = Vec<SizedRead>;
@@ -107,6 +110,9 @@ impl Planner<'_> {
         } else if is_divided && !distribution.keys.is_empty() {
             routing.spread = Spread::Even(self.settings.buckets(total, fragment.peak_bytes));
         }
+        routing.may_reorder = !routing.order.is_empty()
+            && !distribution.keeps_order_of_ties
+            && routing.buckets() >= BUCKETS_FOR_REORDERING;
         self.tallied_exchange(fragment, routing, total, distribution.tallied_for.as_ref()).await
     }
 

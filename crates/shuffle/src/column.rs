@@ -12,7 +12,7 @@ use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 
-use crate::integers::{Cursor, Packer, put};
+use crate::integers::{Cursor, Packer, Rising, put};
 use crate::lanes::{Field, Form, Rows};
 use crate::scales::Scaling;
 use crate::stored::{row_converter, stored_type};
@@ -24,6 +24,8 @@ use crate::{Corrupt, strings};
 pub struct Scratch {
     /// The block's rows that have a NULL in some column.
     pub with_nulls: Vec<usize>,
+    /// The lane by which the block's rows have been [reordered](crate::reordering), until it is encoded.
+    pub rising: Option<(usize, Rising)>,
     integers: Vec<i64>,
     texts: Vec<Text>,
     /// The ranges of rows that are not NULL.
@@ -34,7 +36,7 @@ pub struct Scratch {
 
 /// Appends one field of some rows to a block.
 pub fn encode(field: &Field, rows: &Rows, scratch: &mut Scratch, out: &mut Vec<u8>) {
-    let Scratch { with_nulls, integers, texts, ranges, packer, for_strings } = scratch;
+    let Scratch { with_nulls, rising, integers, texts, ranges, packer, for_strings } = scratch;
     let (count, mut start) = (rows.count(), 0);
     ranges.clear();
     if let Some((lane, bit)) = field.null_flag {
@@ -73,7 +75,10 @@ pub fn encode(field: &Field, rows: &Rows, scratch: &mut Scratch, out: &mut Vec<u
             field.scaling.inspect(|scaling| out.push(scaling.shrink(integers)));
             values = integers;
         }
-        packer.pack(out, values);
+        match rising.take_if(|(sorted, _)| *sorted == lane) {
+            Some((_, rising)) => packer.pack_rising(out, values, rising),
+            None => packer.pack(out, values),
+        }
     }
 }
 
@@ -156,7 +161,7 @@ impl ColumnDecoder {
         let nulls = (!self.gaps.is_empty()).then(|| {
             let mut valid = BooleanBufferBuilder::new(rows);
             valid.append_n(rows, true);
-            self.gaps.iter().cloned().flatten().for_each(|row| valid.set_bit(row, false));
+            self.gaps.iter().for_each(|gap| clear_bits(&mut valid, gap.clone()));
             NullBuffer::new(valid.finish())
         });
         leave_gaps(&mut self.integers, &self.gaps, rows);
@@ -199,6 +204,16 @@ impl ColumnDecoder {
             _ => cast(&stored, &self.data_type),
         }
     }
+}
+
+fn clear_bits(bits: &mut BooleanBufferBuilder, mut rows: Range<usize>) {
+    if rows.len() >= 16 {
+        let bytes = rows.start.div_ceil(8)..rows.end / 8;
+        (rows.start..8 * bytes.start).for_each(|row| bits.set_bit(row, false));
+        rows.start = 8 * bytes.end;
+        bits.as_slice_mut()[bytes].fill(0);
+    }
+    rows.for_each(|row| bits.set_bit(row, false));
 }
 
 /// Moves the values of the valid rows to those rows' places, with zeros between.

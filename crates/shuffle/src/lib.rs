@@ -30,6 +30,7 @@ mod output;
 mod places;
 mod processor;
 mod reader;
+mod reordering;
 mod routing;
 mod scales;
 mod stored;

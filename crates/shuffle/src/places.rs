@@ -47,10 +47,15 @@ pub struct Places {
     bits: u8,
 }
 
+/// Whether a sample shows that the values' places are near to each other.
+pub fn seem_near(values: &[i64]) -> bool {
+    let Some((sample, last)) = values.first_chunk::<5>().zip(values.last()) else { return false };
+    sample.iter().all(|&value| place_of(value).abs_diff(place_of(*last)) < NEAR)
+}
+
 /// Puts the few bits of each value's place where its lowest 16 were, unless a sample shows that the places are far apart.
 pub fn narrow(values: &[i64], narrowed: &mut [i64]) -> Option<Places> {
-    let (sample, last) = values.first_chunk::<5>().zip(values.last())?;
-    sample.iter().all(|&value| place_of(value).abs_diff(place_of(*last)) < NEAR).then_some(())?;
+    seem_near(values).then_some(())?;
     let places = with_widest_vectors(
         #[inline(always)]
         || {

@@ -128,6 +128,40 @@ fn many_buckets_have_their_rows_in_the_order_written() {
     assert!(written.statistics.samples.iter().all(is_in_its_bucket));
 }
 
+/// The rows in one order, whatever order they had.
+fn as_set(batch: &RecordBatch) -> Vec<Vec<u8>> {
+    let rows = encode_order(batch.columns().iter().map(|column| (column, Default::default()))).unwrap();
+    let mut rows = Vec::from_iter(rows.iter().map(|row| row.data().to_vec()));
+    rows.sort();
+    rows
+}
+
+#[test]
+fn reordered_rows_are_the_same_rows_in_fewer_bytes() {
+    let (mut random, kept) = (StdRng::seed_from_u64(2), by(&[], &[], Spread::Even(1)));
+    let free = Routing { may_reorder: true, ..kept.clone() };
+    for (rows, shift) in [1, 31, 200, 9000].into_iter().flat_map(|rows| (0..64).map(move |shift| (rows, shift))) {
+        let mut draw = |shift: u32, nulls: f64| -> ArrayRef {
+            let value = |_| (!random.random_bool(nulls)).then(|| random.random::<i64>() >> shift);
+            Arc::new(Int64Array::from_iter((0..rows).map(value)))
+        };
+        let nulls = if shift % 3 == 2 { 0.5 } else { 0.0 };
+        let texts = cast(&draw(50, 0.0), &DataType::Utf8).unwrap();
+        let batch = batch_of(vec![draw(shift, nulls), draw(63, 1.0), texts, draw(shift, nulls)]);
+        let blocks = write(&batch, &free, u64::MAX).blocks(0..1);
+        assert_eq!(as_set(&read(blocks, &batch, 0..u64::MAX).unwrap()), as_set(&batch));
+    }
+
+    let column = |values: Vec<i64>| Arc::new(Int64Array::from(values)) as ArrayRef;
+    let drawn = column((0..200).map(|_| random.random_range(0..20_000)).collect());
+    let bytes =
+        |columns: &[ArrayRef], routing| write(&batch_of(columns.to_vec()), routing, u64::MAX).blocks(0..1).len();
+    let unordered = [drawn.clone(), column(vec![7; 200])];
+    assert!(bytes(&unordered, &free) + 200 * 5 / 8 < bytes(&unordered, &kept));
+    let rising = [drawn, column((0..200).map(|row| row << 20).collect())];
+    assert_eq!(bytes(&rising, &free), bytes(&rising, &kept));
+}
+
 #[test]
 fn what_lies_under_a_null_does_not_change_the_digest() {
     let digest = |hidden| {

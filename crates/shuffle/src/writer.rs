@@ -22,6 +22,7 @@ use crate::census::Counter;
 use crate::column::Scratch;
 use crate::lanes::{RowSizes, Rows};
 use crate::output::{Index, Run};
+use crate::reordering::Reordering;
 use crate::routing::{Router, mix};
 use crate::{Census, Counted, Point, Reader, Routing, block};
 
@@ -187,14 +188,18 @@ impl<'a, W: Write> Writer<'a, W> {
         let (run_start, mut bucket_ends, mut chain) = (self.written, Vec::new(), 0);
         let (mut encoded, mut scratch) = (Vec::new(), Scratch::default());
         let (first_sample, mut sampled_blocks) = (self.statistics.samples.len(), Vec::new());
+        let mut reordering = self.router.routing.may_reorder.then(Reordering::default);
         buffer.drain(|bucket, rows| {
             let sizes = rows.decoded_sizes();
             for part in blocks_of(&rows, &sizes) {
-                let hash = block::encode(bucket, &rows.part(part.clone()), &mut scratch, &mut encoded);
+                let own = rows.part(part.clone());
+                let reordered;
+                (reordered, scratch.rising) = reordering.as_mut().and_then(|it| it.of(&own)).unzip();
+                let hash = block::encode(bucket, reordered.as_ref().unwrap_or(&own), &mut scratch, &mut encoded);
                 self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
                 chain = block::link(chain, hash as u32);
                 if let Some(counter) = &mut self.counter {
-                    counter.count(bucket, &rows.part(part.clone()))?;
+                    counter.count(bucket, &own)?;
                 }
                 let sampled = self.sample(bucket, &sizes, part);
                 if !sampled.is_empty() {

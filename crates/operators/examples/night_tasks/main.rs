@@ -3,7 +3,7 @@
 //! ```text
 //! cargo build --release --workspace --bins --examples && mkdir plans
 //! target/release/examples/real_size jobs/nightly.sql --workers 178 --plans plans
-//! MIMALLOC_PURGE_DELAY=30000 target/release/examples/night_tasks plans scan join window
+//! MIMALLOC_PURGE_DELAY=30000 target/release/examples/night_tasks plans scan join window merge
 //! ```
 //!
 //! `scan` is only what follows a scan's filter. `window` is the mean of pieces that are spread evenly over the hubs and ranks.
@@ -27,6 +27,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const REPEATS: usize = 7;
 const PIECES: usize = 20;
+const MERGED_BLOCKS: usize = 15_000;
 
 fn main() {
     let arguments = std::env::args().skip(1).collect_vec();
@@ -46,6 +47,9 @@ fn main() {
             "window" => {
                 window(find(|it| matches!(it.node.operator, Operator::Aggregate(_)) && reads(&it.node).len() == 3))
             }
+            "merge" => merge(find(
+                |it| matches!(&it.node.inputs[..], [input] if matches!(input.operator, Operator::BlankRepeats { .. })),
+            )),
             other => panic!("there is no task '{other}'"),
         }
     }
@@ -55,7 +59,7 @@ fn scan(mut plan: StagePlan) {
     let node = &mut plan.branches[0].node;
     (node.operator, node.inputs, node.columns) =
         (Operator::Read { stored: node.types.clone() }, vec![], (0..5).collect());
-    let input = blocks([batch(&World::new().scans(None), &node.types)]);
+    let input = blocks(false, [batch(&World::new().scans(None), &node.types)]);
     print("scan", &[measure(&plan, &[input], REPEATS)]);
 }
 
@@ -64,8 +68,8 @@ fn join(mut plan: StagePlan) {
     let Sink::Shuffle { routing, .. } = sink else { unreachable!() };
     routing.spread = Spread::Cuts(world.cuts(routing));
     let types = reads(node);
-    let scans = blocks((0..SCAN_TASKS).map(|_| batch(&world.scans(Some(12_345)), &types[0])));
-    let parcels = blocks(world.parcels(12_345).chunks(85).map(|rows| batch(rows, &types[1])));
+    let scans = blocks(false, (0..SCAN_TASKS).map(|_| batch(&world.scans(Some(12_345)), &types[0])));
+    let parcels = blocks(false, world.parcels(12_345).chunks(85).map(|rows| batch(rows, &types[1])));
     print("join", &[measure(&plan, &[scans, parcels], REPEATS)]);
 }
 
@@ -74,13 +78,19 @@ fn window(plan: StagePlan) {
     let piece = |number: usize| {
         let middle = |number: usize| (number as f64 + 0.5) / PIECES as f64;
         let (hub, rank) = (world.hub_at(middle((7 * number + 9) % PIECES)), middle(number));
-        let own = blocks((0..BUCKETS).map(|bucket| batch(&world.delays(bucket, hub, rank), &types[0])));
-        let [before, after] = world.summaries(hub, rank).map(|row| blocks([batch(&[row], &types[1])]));
+        let own = blocks(true, (0..BUCKETS).map(|bucket| batch(&world.delays(bucket, hub, rank), &types[0])));
+        let [before, after] = world.summaries(hub, rank).map(|row| blocks(false, [batch(&[row], &types[1])]));
         let report = measure(&plan, &[own, before, after], 2);
         print(&format!("  hub {hub} at {rank:.3}"), std::slice::from_ref(&report));
         report
     };
     print("window", &(0..PIECES).map(piece).collect_vec());
+}
+
+fn merge(plan: StagePlan) {
+    let (mut world, types) = (World::new(), reads(&plan.branches[0].node));
+    let input = blocks(false, (0..MERGED_BLOCKS).map(|_| batch(&world.groups(), &types[0])));
+    print("merge", &[measure(&plan, &[input], REPEATS)]);
 }
 
 /// The stored types of each read.
@@ -92,8 +102,9 @@ fn reads(node: &Node) -> Vec<Vec<DataType>> {
 }
 
 /// Each batch as the blocks of one producer.
-fn blocks(batches: impl IntoIterator<Item = RecordBatch>) -> Bytes {
-    let (routing, mut blocks) = (Routing::new(Vec::new(), Vec::new(), Spread::Even(1)), Vec::new());
+fn blocks(may_reorder: bool, batches: impl IntoIterator<Item = RecordBatch>) -> Bytes {
+    let (routing, mut blocks) =
+        (Routing { may_reorder, ..Routing::new(Vec::new(), Vec::new(), Spread::Even(1)) }, Vec::new());
     for batch in batches {
         let start = blocks.len();
         let mut writer = Writer::new(&mut blocks, &routing, u64::MAX, u64::MAX >> 1, 0);

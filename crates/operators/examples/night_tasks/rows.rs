@@ -150,8 +150,7 @@ impl World {
 
     /// What one join task writes to the piece of a hub that has this share of the hub's scans before it.
     pub fn delays(&mut self, bucket: u32, hub: i64, rank: f64) -> Vec<Row<5>> {
-        let (share, width) = (self.shares[hub as usize - 1], 1.0 / self.pieces(hub) as f64);
-        let routes = (20_000.0 * (1.0 - (1.0 - share).powi(6))) as i64;
+        let (routes, width) = (self.routes(hub), 1.0 / self.pieces(hub) as f64);
         let (first, last) = (delay(hub, rank), delay(hub, rank + width));
         let row = |_| {
             let (id, parcel) = (self.random.random_range(0..1_000_003), self.random_parcel(bucket));
@@ -160,6 +159,24 @@ impl World {
             [Some(id), Some(parcel), Some(hub), route, delay]
         };
         (0..SCANS / i64::from(BUCKETS).pow(2)).map(row).collect()
+    }
+
+    /// What one of the pieces with the latest scans writes to a bucket: parcels without states, and then a route's states.
+    pub fn groups(&mut self) -> Vec<Row<9>> {
+        let share = self.random.random();
+        let hub = self.hub_at(share);
+        let routes = self.routes(hub);
+        let mut row = |has_states: bool| {
+            let (parcel, state) = (self.random.random_range(0..PARCELS), self.random.random_range(0..1 << 30));
+            let (count, state) = (Some(i64::from(has_states) * 300), has_states.then_some(state));
+            let route = Some(1 + scrambled(parcel) % routes * 7919 % 20_000);
+            [Some(hub), route, (!has_states).then_some(parcel), count, state, state, state, count, state]
+        };
+        (1..=240).map(|number| row(number == 240)).collect()
+    }
+
+    fn routes(&self, hub: i64) -> i64 {
+        (20_000.0 * (1.0 - (1.0 - self.shares[hub as usize - 1]).powi(6))) as i64
     }
 
     /// The summaries before and after that piece.
