@@ -156,6 +156,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [A shuffle's rows wait in sorted chunks](sorted-chunks.md)
 - [Rows that mostly tie are ranked by counting](ranks-by-counting.md)
 - [The night's join and window, by their misses of the cache](the-join-and-the-window.md)
+- [Less to do after the scan: a DISTINCT's states, and the rows' order](less-after-the-scan.md)
 - [Numbers of 64 bits, and one row of states for each group](narrow-numbers.md)
 - [Warm memory, and what else was left in the nightly job](warm-memory.md)
 - [Reading JSON lines by their shape](json-lines-by-shape.md), [in groups](json-lines-in-groups.md), and [in chains](json-lines-in-chains.md)

@@ -9,7 +9,8 @@
 //! ```
 //!
 //! A block has no schema, and its overhead is a few bytes for each column. So a row costs about the same however many
-//! producers and readers there are, even when each block has only a few dozen rows.
+//! producers and readers there are, even when each block has only a few dozen rows. A bucket's rows keep their order, unless
+//! [`Routing::may_reorder`] is set.
 //!
 //! Invariant: the same batches give the same bytes. So two outputs can be compared by a hash, their *digest*, and a
 //! row's position in a [`Read`] identifies that row even after a rerun.
