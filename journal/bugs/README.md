@@ -916,6 +916,8 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 
 - [`dbt debug` always crashed](dbt-debug-crashed.md)
 - [`dbt run --empty` deleted a model's batches](dbt-empty-deleted-batches.md)
+- [`dbt run --empty` emptied an incremental model with `full_refresh=true`](dbt-empty-emptied-a-refreshed-model.md)
+- [`dbt run --empty` ran half of a hook, and doubled its rows](dbt-empty-ran-half-a-hook.md)
 - [`sync_all_columns` rounded the stored rows](a-change-of-type-rounded-old-rows.md)
 - [A batch's bounds had no zone](a-batchs-bounds-had-no-zone.md)
 - [A batch's bounds were text](a-batchs-bounds-were-text.md)
@@ -938,6 +940,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [A snapshot dropped a key that returned with its old time](a-snapshot-dropped-a-returning-key.md)
 - [A struct could not gain a field under `sync_all_columns`](a-struct-could-not-gain-a-field.md)
 - [A view was missing while dbt made a table of it](a-view-was-missing-as-it-became-a-table.md)
+- [A write without rows let a materialization delete, and then fail](a-write-without-rows-lifted-the-guard.md)
 - [dbt ignored the length of a varchar](dbt-ignored-the-length-of-a-varchar.md)
 - [dbt's first build replaced a table that had been made meanwhile](a-first-build-replaced-a-table.md)
 - [One day of text flattened a model's lists](a-day-of-text-flattened-lists.md)
@@ -963,6 +966,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [A retry pruned rows with an inherited stamp](a-retry-pruned-rows-with-an-inherited-stamp.md)
 - [A retry read a stage that it had emptied](a-retry-read-an-emptied-stage.md)
 - [A retry read another model's stage](a-retry-read-another-models-stage.md)
+- [A retry read what `on-run-end` had cleared](a-retry-read-what-on-run-end-had-cleared.md)
 - [A retry refused harmless hooks, and its advice doubled rows](a-retry-refused-harmless-hooks.md)
 - [A retry repeated what it did not recognize](a-retry-repeated-what-it-did-not-recognize.md)
 - [A retry took a source for its model](a-retry-took-a-source-for-its-model.md)

@@ -47,7 +47,7 @@ def test_a_retry_does_not_double_the_stamped_rows_of_on_run_start(cluster, sourc
     hooks = [f"delete from runs where run = {STAMP}"] * ("delete" in source)
     hooks += [f"insert into runs select {STAMP}, false" + " from one" * (source != "values")]
     project = Project(cluster, settings={"on-run-start": hooks, "on-run-end": "update runs set is_over = true"})
-    project.model("m", f"select 1 as n from runs, gate where run = {STAMP}", materialized="table")
+    project.model("m", "from gate", materialized="table")
     assert "no table named gate" in project.dbt("run").stdout
     sql(cluster, GATE)
     if source == "a table":

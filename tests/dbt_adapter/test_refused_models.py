@@ -128,6 +128,16 @@ RELOADS = {
     "within": "{% call statement('main') %}truncate @; insert into @ {{ sql }}{% endcall %}",
     "alone": """{% call statement('main') %}delete from @{% endcall %}
         {% do run_query('insert into ' ~ this ~ ' ' ~ sql) %}""",
+    "made": """{% call statement('main') %}create table if not exists @ (id bigint); delete from @{% endcall %}
+        {% do run_query('insert into ' ~ this ~ ' ' ~ sql) %}""",
+    "merged": """{% call statement('main') %}merge into @ using (select 1 as k) on id = k when matched then delete
+        {% endcall %}{% do run_query('insert into ' ~ this ~ ' ' ~ sql) %}""",
+    "closed": """{% call statement('main') %}update @ set id = -id{% endcall %}
+        {% do run_query('insert into ' ~ this ~ ' ' ~ sql) %}""",
+    "blank": """{% call statement('main') %}create or replace table @ (id bigint){% endcall %}
+        {% do run_query('insert into ' ~ this ~ ' ' ~ sql) %}""",
+    "added": """{% call statement('main') %}insert into @ from @ limit 0{% endcall %}
+        {% do run_query('delete from ' ~ this) %}{% do run_query('insert into ' ~ this ~ ' ' ~ sql) %}""",
     "after": """{% call statement('main') %}from @{% endcall %}
         {% do adapter.drop_relation(load_cached_relation(this)) %}
         {% do run_query(create_table_as(false, this, sql)) %}""",
@@ -155,17 +165,17 @@ TIDY_STEPS = {
     "staged": """{% do run_query('create or replace table stage as ' ~ sql) %}
         {% call statement('main') %}insert overwrite {{ this }} from stage; drop table stage{% endcall %}""",
     "pruned": """{% call statement('main') %}insert into {{ this }} {{ sql }}{% endcall %}
-        {% do run_query('delete from ' ~ this ~ ' where id < 2') %}""",
+        {% do run_hooks(post_hooks) %}""",
 }
 
 
-def test_an_own_materialization_may_tidy_up_after_its_write(tmp_path):
+def test_an_own_materialization_may_drop_its_stage_and_prune_in_a_post_hook(tmp_path):
     with warehouse(tmp_path) as cluster:
         project, end = Project(cluster), "{{ return({'relations': [this.incorporate(type='table')]}) }}"
         sql(cluster, "create schema shop", *(f"create table shop.{it} as select 1 as id" for it in TIDY_STEPS))
         for name, steps in TIDY_STEPS.items():
             macro = f"{{% materialization {name}, default %}}{steps}{end}{{% endmaterialization %}}"
             project.write(f"macros/{name}.sql", macro)
-            project.model(name, "select 2 as id", materialized=name)
+            project.model(name, "select 2 as id", materialized=name, post_hook="delete from {{ this }} where id < 2")
         project.ok("run")
         assert sql(cluster, "from shop.staged union all from shop.pruned") == ["2", "2"]

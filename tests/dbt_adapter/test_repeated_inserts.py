@@ -54,9 +54,11 @@ def failed_run(cluster, tables):
     rows = "select unnest(['oldest', 'older']) as run, false as is_over, now() as seen"
     sql(cluster, *(f"create table {name} as {rows}" for name in tables))
     start, end = ([it.replace("@", name) for name, hooks in tables.items() for it in hooks[at]] for at in (0, 1))
-    project = Project(cluster, settings={"on-run-start": start, "on-run-end": end})
-    counts = [f"select '{name}' as name, count(*) as n from {name}, gate where run = {STAMP}" for name in tables]
-    project.model("m", " union all ".join(counts), materialized="table")
+    counts = [f"select '{name}' as name, count(*) as n from {name} where run = {STAMP}" for name in tables]
+    # A retry's model may not read what `on-run-end` has changed, so this counts right after the model.
+    count = "create or replace table found as " + " union all ".join(counts)
+    project = Project(cluster, settings={"on-run-start": start, "on-run-end": [count, *end]})
+    project.model("m", "from gate", materialized="table")
     assert "no table named gate" in project.dbt("run").stdout
     return project
 
@@ -67,7 +69,7 @@ def test_the_rows_of_a_hook_are_there_once_in_each_try(cluster):
     assert "ERROR=1 " in project.dbt("retry").stdout
     sql(cluster, GATE)
     project.ok("retry")
-    assert sorted(sql(cluster, "from shop.m")) == sorted(f"{name},{it[2]}" for name, it in SETTLED.items())
+    assert sorted(sql(cluster, "from found")) == sorted(f"{name},{it[2]}" for name, it in SETTLED.items())
     assert sql(cluster, "select count(*) from at_the_end") == ["3"]
     assert sql(cluster, "select count(*) from changed_and_cleared_at_the_end") == ["3"]
 

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from harness.command_line import folder_of
-from harness.dbt import DAYS, EVENTS, MICROBATCH, Project
+from harness.dbt import DAYS, EVENTS, MICROBATCH, Project, at_own_risk
 from harness.site import sql, warehouse
 
 SYNCED = {"materialized": "incremental", "on_schema_change": "sync_all_columns"}
@@ -122,3 +122,35 @@ def test_a_first_build_and_a_full_refresh_hold_the_whole_sample(project):
     assert sql(project.cluster, question) == ["3,3,3,3"]
     project.ok("build", sample(1, 3), "--full-refresh")
     assert sql(project.cluster, question) == ["2,2,2,3"]
+
+
+@pytest.mark.parametrize("flag", ["--empty", sample(1, 3)])
+def test_no_hook_of_a_model_whose_rows_are_spared_runs_by_half(project, flag):
+    sql(project.cluster, "create table archive (id bigint)")
+    unknown = ["delete from {{ this }} where id = -1", "insert into {{ this }} values (-1)"]
+    moved = "insert into archive from {{ this }} where id = 1; delete from {{ this }} where id = 1"
+    project.model("dim", "select 1 as id", materialized="incremental", post_hook=unknown)
+    project.model("recent", "select 1 as id", materialized="incremental", pre_hook=at_own_risk(moved))
+    sql(project.cluster, "create schema shop", "create table shop.recent as select 1 as id")
+    for flags in [], [flag]:
+        project.ok("run", *flags)
+        assert sql(project.cluster, "from shop.dim order by id") == ["-1", "1"]
+        assert sql(project.cluster, "from archive union all from shop.recent") == ["1", "1"]
+
+
+def test_the_hooks_of_a_first_build_run_under_empty(project):
+    hooks = {"pre_hook": "create table stage as select 1 as id", "post_hook": "drop table stage"}
+    project.model("m", "from stage where id > 1", materialized="incremental", **hooks)
+    project.ok("run", "--empty")
+    assert sql(project.cluster, "select count(*) from shop.m") == ["0"]
+
+
+@pytest.mark.parametrize("flag", ["--empty", sample(1, 3)])
+def test_a_model_that_is_always_refreshed_is_spared_unless_the_command_asks_for_that(project, flag):
+    project.model("events", EVENTS, event_time="seen", materialized="table")
+    project.model("m", "from {{ ref('events') }}", materialized="incremental", full_refresh=True)
+    project.ok("run")
+    project.ok("run", "--select", "m", flag)
+    assert sql(project.cluster, "select count(*) from shop.m") == ["4"]
+    project.ok("run", "--select", "m", flag, "--full-refresh")
+    assert sql(project.cluster, "select count(*) from shop.m") == ["0" if flag == "--empty" else "2"]

@@ -1,5 +1,7 @@
 """A retry neither undoes nor doubles the work of an earlier try, however that is spelled and whoever asks."""
 
+import json
+
 import pytest
 from harness.command_line import both
 from harness.dbt import LATE, Project, close_gate, open_gate
@@ -91,6 +93,46 @@ def test_a_retry_builds_nothing_from_a_model_that_on_run_end_has_emptied(tmp_pat
         fail_for_late_input(project)
         assert "once that table has the rows that it needs" in project.dbt("retry").stdout
         assert sql(cluster, "from shop.m_table union all from shop.m_own") == ["1", "1"]
+
+
+@pytest.mark.parametrize("end", ["delete from inbox", "drop table inbox", "alter table inbox rename to older"])
+def test_no_statement_of_a_retry_reads_what_on_run_end_has_cleared(tmp_path, end):
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create table inbox as select 1 as id", "create table other as select 1 as id")
+        sql(cluster, "create view opened as from inbox", "create view sorted as from opened")
+        sql(cluster, "create table log (id bigint)")
+        hooks = {"on-run-start": "create table if not exists inbox (id bigint)", "on-run-end": end}
+        project, late = Project(cluster, settings=hooks), f"select 1 as n where {LATE}"
+        project.write("models/sources.yml", '{"sources": [{"name": "public", "tables": [{"name": "sorted"}]}]}')
+        count = "{{ run_query('from inbox') | length if execute }}"
+        refused = {
+            "by_view": (f"from {{{{ source('public', 'sorted') }}}} where {LATE}", {}),
+            "by_name": (f"from INBOX where {LATE}", {}),
+            "declared": (f"from mine where {LATE}", {"pre_hook": "create temporary view mine as from opened"}),
+            "hooked": ("select 1 as n", {"post_hook": [late, "insert into log from inbox"]}),
+            "counted": (f"select {count} as n where {LATE}", {}),
+            "topped_up": (f"from inbox where {LATE}", {"pre_hook": [late, "insert into inbox values (2)"]}),
+        }
+        for name, (query, config) in (refused | {"sound": (f"from other where {LATE}", {})}).items():
+            project.model(name, query, materialized="incremental", **config)
+        fail_for_late_input(project)
+        project.dbt("retry")
+        results = json.loads((project.folder / "target/run_results.json").read_text())["results"]
+        said = {it["unique_id"].rpartition(".")[2]: it["message"] for it in results}
+        assert [it for it in refused if "once that table has the rows that it needs" not in said[it]] == []
+        assert sql(cluster, "from shop.sound") == ["1"]
+
+
+@pytest.mark.parametrize("end", ["truncate stage", "drop table stage"])
+def test_a_retry_reads_a_cleared_table_that_a_node_has_made_anew(tmp_path, end):
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create table stage as select 1 as id")
+        project = Project(cluster, settings={"on-run-end": end})
+        hooks = [f"select 1 where {LATE}", "create or replace table stage as select 2 as id"]
+        project.model("m", "from stage", materialized="table", pre_hook=hooks)
+        fail_for_late_input(project)
+        project.ok("retry")
+        assert sql(cluster, "from shop.m") == ["2"]
 
 
 def test_on_run_start_drops_no_view_that_an_earlier_try_has_finished(tmp_path):

@@ -33,6 +33,8 @@ class FirstTry:
     user: str = ""
     # The tables and views of the nodes that earlier tries have finished.
     finished: list[str] = field(default_factory=list)
+    # The tables and views that `on-run-end` has dropped or put aside, and that no node has made anew.
+    dropped: list[str] = field(default_factory=list)
     # The project's own strategies that any try has begun, each with a digest of what its rows stem from.
     strategies: dict[str, str] = field(default_factory=dict)
 

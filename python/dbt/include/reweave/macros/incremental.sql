@@ -22,7 +22,7 @@
 
   {% if build.is_done %}
     {% for it in [stored, computed] if load_cached_relation(it) %}{% do adapter.drop_relation(it) %}{% endfor %}
-  {% elif existing is none or existing.is_view or should_full_refresh() and not is_partly_built %}
+  {% elif existing is none or existing.is_view or should_full_refresh() and not (is_partly_built or build.spares_rows) %}
     {% do reweave_replace(existing, relation, sql, build.job_id) %}
   {% else %}
     {% set query = reweave_under_contract(sql) %}

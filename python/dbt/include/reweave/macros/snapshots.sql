@@ -39,7 +39,7 @@
       {% set changes = 'select * replace (' ~ casts | join(', ') ~ ') from ' ~ adapter.subquery(changes) %}
     {% endif %}
   {% endif %}
-  {{ return(adapter.subquery('from ' ~ adapter.subquery(changes) ~ ' limit 0' if flags.EMPTY or model.get('reweave_spares_rows') else changes)) }}
+  {{ return(adapter.subquery('from ' ~ adapter.subquery(changes) ~ ' limit 0' if model.get('reweave_spares_rows') else changes)) }}
 {% endmacro %}
 
 {#
