@@ -5,6 +5,7 @@ import json
 import pytest
 from harness.command_line import both
 from harness.dbt import DAYS, MICROBATCH, Project, at_own_risk
+from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 
@@ -159,6 +160,19 @@ def test_a_model_that_fails_leaves_its_rows(tmp_path):
         for name in names:
             assert sql(cluster, f"from shop.m_{name}") == ["1"], name
             assert f'would remove or change rows of "reweave"."shop"."m_{name}"' in said, name
+
+
+@open_bug("loss", "the table is empty")
+def test_a_main_that_overwrites_with_no_rows_does_not_leave_a_failed_model_empty(tmp_path):
+    steps = """{% call statement('main') %}insert overwrite {{ this }} select 1 where false{% endcall %}
+        {% do run_query('insert into ' ~ this ~ ' ' ~ sql) %}"""
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create schema shop", "create table shop.m as select 1 as id")
+        project = Project(cluster)
+        project.write("macros/own.sql", f"{{% materialization own, default %}}{steps}{{% endmaterialization %}}")
+        project.model("m", "from absent", materialized="own")
+        assert project.dbt("run").returncode
+        assert sql(cluster, "from shop.m") == ["1"], "the table is empty"
 
 
 TIDY_STEPS = {

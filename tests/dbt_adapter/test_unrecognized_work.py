@@ -5,6 +5,7 @@ import json
 import pytest
 from harness.command_line import both
 from harness.dbt import LATE, Project, close_gate, open_gate
+from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 from harness.users import TOKENS, Shared
 
@@ -133,6 +134,32 @@ def test_a_retry_reads_a_cleared_table_that_a_node_has_made_anew(tmp_path, end):
         fail_for_late_input(project)
         project.ok("retry")
         assert sql(cluster, "from shop.m") == ["2"]
+
+
+def test_nor_does_a_retry_read_a_cleared_table_through_a_view_of_the_catalog(tmp_path):
+    inbox, catalog = tmp_path / "inbox", tmp_path / "catalog.sql"
+    (first := tmp_path / "first").mkdir()
+    with warehouse(first) as cluster:
+        sql(cluster, f"copy (select 1 as id) to '{inbox}' stored as delta")
+    catalog.write_text(f"create external table inbox stored as delta location '{inbox}'; create view v as from inbox;")
+    with warehouse(tmp_path, "--catalog", catalog) as cluster:
+        project = Project(cluster, settings={"on-run-end": f"delete from '{inbox}'"})
+        project.model("m", f"from v where {LATE}", materialized="table")
+        fail_for_late_input(project)
+        assert "on-run-end has changed" in project.dbt("retry").stdout
+
+
+@open_bug("loss", "the retry has read the new file")
+def test_a_retry_reads_no_plain_file_that_on_run_end_has_overwritten(tmp_path):
+    with warehouse(tmp_path) as cluster:
+        write = f"copy (select %d as id) to '{tmp_path}/inbox.csv' stored as csv"
+        sql(cluster, write % 1)
+        project = Project(cluster, settings={"on-run-end": write % 0})
+        project.model("m", f"from '{tmp_path}/inbox.csv' where {LATE}", materialized="table")
+        fail_for_late_input(project)
+        assert project.dbt("retry").returncode or sql(cluster, "from shop.m") == ["1"], (
+            "the retry has read the new file"
+        )
 
 
 def test_on_run_start_drops_no_view_that_an_earlier_try_has_finished(tmp_path):
