@@ -13,7 +13,6 @@ def do(folder, *scripts):
     return [rows(in_warehouse(folder, script)) for script in scripts][-1]
 
 
-@open_bug("loss", "went by the alphabet")
 @pytest.mark.parametrize(
     "edit",
     [
@@ -27,8 +26,132 @@ def test_no_edit_takes_declared_dates_by_the_alphabet(tmp_path, edit):
     do(tmp_path, f"COPY (FROM {DAYS}) TO 't' STORED AS DELTA PARTITIONED BY (day)")
     for script in "DELETE FROM './t' WHERE day < '26/01/2027'", edit:
         assert do(tmp_path, later) == ["2", "3"]
-        in_warehouse(tmp_path, script)
+        assert "wrong rows" in in_warehouse(tmp_path, script).stderr
     assert do(tmp_path, later) == ["2", "3"], "the edit went by the alphabet"
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        "DELETE FROM t WHERE v < '{}'",
+        "UPDATE t SET id = 9 WHERE '{}' >= v",
+        "MERGE INTO t USING (SELECT '{}' AS cutoff) s ON s.cutoff > t.v WHEN MATCHED THEN DELETE",
+        "DELETE FROM t WHERE v < (SELECT max(cutoff) FROM (VALUES ('{}')) c (cutoff))",
+        "INSERT INTO t REPLACE WHERE v < '{}' FROM t WHERE false",
+    ],
+)
+def test_no_edit_orders_a_declared_value_beside_a_bound_that_has_none(tmp_path, edit):
+    cases = [("2099-01-05", "now"), ("2099-01-05", "7 days ago"), ("09:30", "noon"), ("9.50", "NULL")]
+    for number, (value, bound) in enumerate([*cases, ("25 janv. 2099", "26 janv. 2027")]):
+        (folder := tmp_path / str(number)).mkdir()
+        do(folder, f"CREATE TABLE t PARTITIONED BY (v) AS SELECT 1 AS id, '{value}' AS v")
+        assert "wrong rows" in in_warehouse(folder, edit.format(bound)).stderr, (value, bound)
+        assert do(folder, "SELECT id FROM t") == ["1"]
+
+
+@pytest.mark.parametrize(
+    "condition, left",
+    [
+        ("v < 'm'", ["4"]),
+        ("v > '' AND v < '2027-02'", ["2", "3", "4"]),
+        ("CAST(v AS VARCHAR) < 'a'", ["3", "4"]),
+    ],
+    ids=["names and ids", "the start of a date", "a cast"],
+)
+def test_replace_where_goes_by_the_alphabet_where_that_is_right_or_asked_for(tmp_path, condition, left):
+    first = "'1984'" if "'m'" in condition else "'2027-01-25'"
+    values = f"(VALUES (1, {first}), (2, 'P-17'), (3, 'bonn'), (4, 'oslo')) t (id, v)"
+    do(tmp_path, f"CREATE TABLE t PARTITIONED BY (v) AS FROM {values}")
+    replace = f"INSERT INTO t REPLACE WHERE {condition} FROM t WHERE false"
+    assert do(tmp_path, replace, "SELECT id FROM t ORDER BY id") == left
+
+
+def table_of(folder, *values):
+    listed = ", ".join(f"({number}, 1, '{value}', DATE '2027-01-26')" for number, value in enumerate(values))
+    do(folder, f"CREATE OR REPLACE TABLE t AS FROM (VALUES {listed}) r (id, k, v, cut)")
+
+
+def is_refused_whole(folder, edit):
+    before = do(folder, "FROM t ORDER BY id")
+    return "wrong rows" in in_warehouse(folder, edit).stderr and do(folder, "FROM t ORDER BY id") == before
+
+
+@pytest.mark.parametrize(
+    "value, wrong, right",
+    [
+        ("2027-01-04T09:00:00", "2027-01-04 10:00:00", "2027-01-04T10"),
+        ("2027-01-04 9:30", "2027-01-04 10:00", "2027-01-05"),
+        ("2027-01-04 09:30 PM", "2027-01-04 10:00 AM", "2027-01-04 10:00 PM"),
+        ("2027-01-04T09:30:00-05:00", "2027-01-04T10:00:00Z", "2027-01-04T15:00:00Z"),
+        ("2027-01-04T09:30:00Z", "2027-01-04T09:30:00.5Z", "2027-01-04T09:30:01Z"),
+        ("9", "50", "95"),
+    ],
+)
+def test_an_edit_checks_the_whole_of_a_time_and_a_whole_amount(tmp_path, value, wrong, right):
+    table_of(tmp_path, value)
+    assert is_refused_whole(tmp_path, f"DELETE FROM t WHERE v >= '{wrong}'")
+    assert do(tmp_path, f"DELETE FROM t WHERE v < '{right}'", "SELECT count(*) FROM t") == ["0"]
+
+
+TIDY = "CREATE FUNCTION tidy(x TEXT) RETURNS TEXT RETURN trim(x);"
+OLD = "CREATE FUNCTION is_old(x TEXT) RETURNS BOOLEAN RETURN x < '26/01/2027';"
+EARLIER = "FROM t b WHERE b.k = t.k AND {b.v} < {t.v}"
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        TIDY + "DELETE FROM t WHERE {tidy(v)} < '26/01/2027'",
+        OLD + "DELETE FROM t WHERE is_old({v})",
+        "DELETE FROM t WHERE {v} < CAST(cut AS TEXT)",
+        "DELETE FROM t WHERE ({v}, 1) < ('26/01/2027', 0)",
+        f"DELETE FROM t WHERE EXISTS (SELECT 1 {EARLIER})",
+        f"DELETE FROM t WHERE NOT EXISTS (SELECT 1 {EARLIER})",
+        f"UPDATE t SET k = (SELECT max(id) {EARLIER})",
+        f"UPDATE t SET k = (SELECT id {EARLIER} ORDER BY {{b.v}} DESC LIMIT 1)",
+        """MERGE INTO t USING (SELECT a.id FROM t a ASOF JOIN t b ON a.k = b.k AND {a.v} > {b.v}) s ON t.id = s.id
+        WHEN MATCHED THEN DELETE""",
+    ],
+)
+def test_only_a_cast_that_the_script_writes_lets_an_edit_go_by_the_alphabet(tmp_path, edit):
+    """Each text in braces is compared as it is, and then cast."""
+    bare, cast = (re.sub(r"\{(.*?)\}", spelling, edit) for spelling in (r"\1", r"CAST(\1 AS VARCHAR)"))
+    table_of(tmp_path, "25/01/2027", "03/02/2027")
+    assert is_refused_whole(tmp_path, bare)
+    do(tmp_path, cast)
+
+
+@pytest.mark.parametrize(
+    "first, last",
+    [
+        ("5db60c98", "9649dec6"),
+        ("+44102947", "+4495028"),
+        ("10", "9"),
+        ("2027-01-04T09:00:00Z", "2027-01-05T08:00:00Z"),
+    ],
+)
+def test_an_edit_keeps_the_last_of_ids_or_of_iso_times(tmp_path, first, last):
+    for edit in (
+        "DELETE FROM t WHERE EXISTS (SELECT 1 FROM t b WHERE b.k = t.k AND b.v > t.v)",
+        "MERGE INTO t USING t b ON b.k = t.k AND b.v > t.v WHEN MATCHED THEN DELETE",
+    ):
+        table_of(tmp_path, first, last)
+        assert do(tmp_path, edit, "SELECT v FROM t") == [last]
+
+
+def test_an_edit_by_a_subquery_under_an_inequality_of_text_makes_no_pairs(tmp_path):
+    """It would make 20 billion."""
+    times = "(TIMESTAMP '2027-01-01' + INTERVAL 1 MINUTE * value)::TEXT"
+    do(tmp_path, f"CREATE TABLE t AS SELECT 1 AS k, {times} AS v FROM range(200000)")
+    edit = "DELETE FROM t WHERE EXISTS (SELECT 1 FROM t b WHERE b.k = t.k AND b.v > t.v)"
+    assert do(tmp_path, edit, "SELECT count(*) FROM t") == ["1"]
+
+
+@open_bug("loss", "went by the alphabet")
+def test_a_subquery_of_an_edit_notices_two_spellings_of_iso_times(tmp_path):
+    table_of(tmp_path, "2027-01-04T09:00:00", "2027-01-04 10:00:00")
+    in_warehouse(tmp_path, "DELETE FROM t WHERE EXISTS (SELECT 1 FROM t b WHERE b.k = t.k AND b.v > t.v)")
+    assert "1" in do(tmp_path, "SELECT id FROM t"), "the edit went by the alphabet"
 
 
 @open_bug("promise", "of which 100 are in January's file")

@@ -4,6 +4,7 @@
 //! Only a few forms are accepted: those that can mean nothing else in Spark, and that cost little to evaluate, since the
 //! coordinator does that for `replace_where`. Columns are matched in any case, as Delta matches them.
 
+use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
 
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
@@ -26,13 +27,13 @@ use reweave_tables::{ConditionKind, Table};
 
 use crate::dialect::constraints::{in_sparks_order, widen_to_doubles};
 use crate::fixes::comments::PlainComments;
-use crate::optimizer;
 use crate::plans::{compared_parts, edit_expressions};
 use crate::scan::Pinned;
 use crate::scope::Scope;
 use crate::script::{QueryKind, Script};
 use crate::source::Source;
 use crate::syntax::{each_expression, fill, has_part, is_call_of, name_of_call, plain_arguments, text_of, unbracketed};
+use crate::{edits, optimizer};
 
 const FUNCTIONS: [&str; 8] =
     ["abs", "btrim", "char_length", "character_length", "date_part", "length", "lower", "upper"];
@@ -40,8 +41,13 @@ const FUNCTIONS: [&str; 8] =
 const DATE_PARTS: [&str; 8] = ["year", "quarter", "month", "week", "day", "doy", "hour", "minute"];
 /// Planning and evaluating an expression recurse as deeply as it nests.
 const LONGEST_TEXT: usize = 16 << 10;
-/// The name that the condition's rows have while it is planned.
+/// The name that a constraint's rows have while it is planned.
 const ROWS: &str = "./rows";
+
+/// Those of a `replace_where` are named as an edit's, so that it gets the checks of a DELETE's condition.
+fn name_of_rows(kind: ConditionKind) -> &'static str {
+    if kind == ConditionKind::ReplaceWhere { edits::TARGET } else { ROWS }
+}
 
 /// The condition as an expression over `schema`, whose columns it names in lower case. Those with a lookalike's note are checked.
 pub fn plan(text: &str, kind: ConditionKind, schema: &Schema, state: &SessionState) -> Result<Expr> {
@@ -51,7 +57,7 @@ pub fn plan(text: &str, kind: ConditionKind, schema: &Schema, state: &SessionSta
         Table::without_rows(columns().map(|it| Field::new(it.name(), it.data_type().clone(), true)).collect());
     rows.lookalikes = columns().flat_map(|it| noted_in(&it)).collect();
     let is_checked = !rows.lookalikes.is_empty();
-    let tables = Pinned::from([(ROWS.to_owned(), Arc::new(rows))]);
+    let tables = Pinned::from([(name_of_rows(kind).to_owned(), Arc::new(rows))]);
     let mut plan = Scope::new(&catalog, &script, state).plan_query(&tables).map_err(without_position)?;
     if kind == ConditionKind::Constraint {
         plan = plan.transform_up(|node| edit_expressions(node, complete_dates)).data()?;
@@ -130,6 +136,11 @@ fn as_query(text: &str, kind: ConditionKind, schema: &Schema) -> Result<Script> 
         unreachable!("it is a SELECT")
     };
     try_each(query, check_form)?;
+    // No script may spell an edit's name for its table.
+    let _ = ast::visit_relations_mut(query, |name| {
+        *name = ast::Ident::with_quote('\'', name_of_rows(kind)).into();
+        ControlFlow::<()>::Continue(())
+    });
     if kind == ConditionKind::Constraint {
         try_each(query, translate_from_spark)?;
     }

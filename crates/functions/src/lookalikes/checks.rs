@@ -142,7 +142,8 @@ pub fn is_plain_check(part: &Expr) -> bool {
     let Expr::ScalarFunction(call) = part else { return false };
     // A key of a key may be twice as long.
     let is_of_leaf = matches!(call.args.first(), Some(Expr::Column(_) | Expr::Literal(..)));
-    AGREED.is_called_by(part) || OF_ONE_SORT.is_called_by(part) || VALUE_KEY.is_called_by(part) && is_of_leaf
+    [AGREED, OF_ONE_SORT, ORDERED_AS_VALUE].iter().any(|it| it.is_called_by(part))
+        || VALUE_KEY.is_called_by(part) && is_of_leaf
 }
 
 /// The cast, which fails where it would give NULL for a value of its type that is only spelled in another way.

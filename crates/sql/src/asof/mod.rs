@@ -27,7 +27,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Join, JoinType, LogicalPlan,
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 pub use matching::Matching;
-pub use timeline::{Timeline, filter_left_rows};
+pub use timeline::{Timeline, filter_left_rows, times_of_sides};
 
 use crate::rules::null_safe_keys;
 

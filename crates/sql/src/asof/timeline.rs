@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Result, ScalarValue};
+use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::functions::core::expr_fn::{get_field, named_struct};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_window::nth_value::last_value_udwf;
@@ -18,10 +18,33 @@ use itertools::Itertools;
 use reweave_functions::nested::SORT_KEY;
 
 use super::matching::{Comparison, Matching};
+use crate::own_names::MARK;
 use crate::plans::{columns_of, filtered, fresh_column, named_as};
 use crate::rules::failures::{lenient, may_fail, may_fail_for_a_row, or_null};
 
 const IS_LEFT: &str = "is_left";
+const TIME: &str = "time";
+
+/// If this `key` of a window is the time of a timeline, what the sides of its `rows` give as that.
+pub fn times_of_sides<'a>(key: &Expr, rows: &'a LogicalPlan) -> Vec<&'a Expr> {
+    let is_time = |column: &&Column| column.name.starts_with(&format!("{MARK}{TIME}_"));
+    let at = key.try_as_col().filter(is_time).and_then(|it| rows.schema().maybe_index_of_column(it));
+    let (LogicalPlan::Union(sides), Some(at)) = (rows, at) else { return Vec::new() };
+    let time_of = |side: &'a Arc<LogicalPlan>| {
+        let LogicalPlan::Projection(values) = &**side else { return None };
+        let mut time = &values.expr[at];
+        loop {
+            time = match time {
+                Expr::Alias(named) => &named.expr,
+                Expr::Case(guarded) if guarded.else_expr.is_none() && guarded.when_then_expr.len() == 1 => {
+                    &guarded.when_then_expr[0].1
+                }
+                _ => return Some(time),
+            }
+        }
+    };
+    sides.inputs.iter().filter_map(time_of).collect()
+}
 
 pub struct Timeline<'a> {
     sides: [LogicalPlan; 2],
@@ -57,7 +80,7 @@ impl<'a> Timeline<'a> {
             if let Some(guard) = guard.clone().filter(|_| is_time || may_fail_for_a_row(&value, left.schema())) {
                 value = when(guard, value).end()?;
             }
-            let column = Expr::Column(fresh_column(if is_time { "time" } else { "key" }, config));
+            let column = Expr::Column(fresh_column(if is_time { TIME } else { "key" }, config));
             columns.push((column.clone(), [value, other]));
             Ok(column)
         };

@@ -328,7 +328,7 @@ fn is_local_time(data_type: &DataType) -> bool {
 }
 
 /// The value without the call that only gives it a name of its own.
-fn unwrapped(value: &Expr) -> &Expr {
+pub fn unwrapped(value: &Expr) -> &Expr {
     match value {
         Expr::ScalarFunction(call) if call.name() == "spelled_out" => &call.args[0],
         _ => value,

@@ -30,7 +30,7 @@ use reweave_functions::lookalikes::{Lookalike, is_hidden, stored};
 use reweave_tables::{Clause, Format, Table};
 
 use crate::edits;
-use crate::plans::{edit_expressions, find_node};
+use crate::plans::find_node;
 use crate::scan::{Pinned, for_each_scan, scanned_table};
 use crate::scope::Scope;
 
@@ -227,10 +227,7 @@ impl<'a> Walk<'a> {
             marks.iter_mut().flatten().for_each(|it| it.expects_hidden = true);
         }
         let checker = Checker { lineage, state: self.state, mentioned: &self.mentioned };
-        let node = match self.adds_checks && self.is_edit {
-            true => edit_expressions(node, |part, schema| declared::check(part, schema, &checker))?.data,
-            false => node,
-        };
+        let node = if self.adds_checks && self.is_edit { declared::check(node, &checker.lineage)? } else { node };
         if !self.adds_checks || checker.lineage.columns.is_empty() && checker.lineage.subqueries.is_empty() {
             return Ok((node, marks));
         }
