@@ -21,8 +21,8 @@ use crate::texts::{
 };
 use crate::times::{TIMESTAMP, UTC, tick_of};
 
-pub(crate) const ALL: [Simple; 5] =
-    [PREPARED_ITEMS, UNCHANGED_BY_CAST, WITHOUT_VALUES, WHOLE_MICROSECONDS, NEAREST_FLOAT];
+pub(crate) const ALL: [Simple; 6] =
+    [PREPARED_ITEMS, HELD_BY_DOUBLE, UNCHANGED_BY_CAST, WITHOUT_VALUES, WHOLE_MICROSECONDS, NEAREST_FLOAT];
 
 /// `value`, made ready for a cast. Arrow's casts cut off a fraction where DuckDB's and PostgreSQL's round, and spell
 /// times in another way.
@@ -226,6 +226,42 @@ fn refuse_changes(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let Some(row) = changed else { return Ok(values.clone()) };
     let value = array_value_to_string(values, row)?;
     exec_err!("'{value}' is needed as {to} here, which cannot hold all of it; CAST it to the type that you mean")
+}
+
+/// A double keeps any number of so many digits.
+const DOUBLE_DIGITS: usize = f64::DIGITS as usize;
+
+/// `value`, which fails the job if a cast to `to` makes a double of a decimal that has more digits than that keeps.
+pub fn held_by_double(value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
+    Ok(if has_part(from, to, may_round) { HELD_BY_DOUBLE.call([value, any_value_of(to)?]) } else { value })
+}
+
+fn may_round(from: &DataType, to: &DataType) -> bool {
+    to.is_floating() && digits_and_scale(from).is_some_and(|(digits, _)| usize::from(digits) > DOUBLE_DIGITS)
+}
+
+pub const HELD_BY_DOUBLE: Simple = Simple {
+    name: "held_by_double",
+    naming: Naming::Argument,
+    result: as_first,
+    body: Arrays(|values, _| map_parts(&values[0], values[1].data_type(), refuse_long_decimals)),
+};
+
+fn refuse_long_decimals(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    if !may_round(values.data_type(), to) {
+        return Ok(values.clone());
+    }
+    let is_long = |text: &&str| {
+        let written = if text.contains('.') { text.trim_end_matches('0') } else { text };
+        written.bytes().filter(u8::is_ascii_digit).skip_while(|it| *it == b'0').count() > DOUBLE_DIGITS
+    };
+    match cast(values, &DataType::Utf8)?.as_string::<i32>().iter().flatten().find(is_long) {
+        Some(long) => exec_err!(
+            "{long} meets a double on its way into the table, and has more digits than a double keeps; \
+            CAST the double to its column's type, or the decimal to DOUBLE if it may be rounded"
+        ),
+        None => Ok(values.clone()),
+    }
 }
 
 /// `value`, whose parts have the type NULL where `to` has. It fails the job if one of those has a value.

@@ -243,7 +243,7 @@ pub async fn prepare(
     {
         plan = optimized_plan(&scope, &tables)?;
     }
-    let plan = stored::convert_for(plan, destination.as_ref(), &scope)?;
+    let plan = fitted_to(destination.as_ref(), plan, &scope, &tables)?;
     let (catalog_dialect, dialect) = (catalog.script.dialect, script.dialect);
     let (catalog, explain) = (catalog.script.source.clone(), script.query()?.explain);
     let (plan, written_name) = (Some(plan), warehouse.written_name(&script));
@@ -360,11 +360,20 @@ impl Prepared {
                 let catalog = Script::parse_declarations(self.catalog.clone())?.in_dialect(self.catalog_dialect);
                 let catalog = self.excerpt.apply(&catalog.into(), &mut script)?;
                 let scope = Scope::new(&catalog, &script, &state);
-                stored::convert_for(optimized_plan(&scope, &self.tables)?, self.copy_target(), &scope)?
+                fitted_to(self.copy_target(), optimized_plan(&scope, &self.tables)?, &scope, &self.tables)?
             }
         };
         Ok((state, plan))
     }
+}
+
+/// The optimized `plan`, with what only its destination's types show to be needed.
+fn fitted_to(to: Option<&Destination>, mut plan: LogicalPlan, scope: &Scope, tables: &Pinned) -> Result<LogicalPlan> {
+    let Some(to) = to else { return Ok(plan) };
+    if let Some(state) = stored::state_for_all_digits(&plan, to, scope) {
+        plan = optimized_plan(&scope.in_state(&state), tables)?;
+    }
+    stored::convert_for(plan, to, scope)
 }
 
 fn optimized_plan(scope: &Scope, tables: &Pinned) -> Result<LogicalPlan> {

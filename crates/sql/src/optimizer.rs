@@ -17,7 +17,7 @@ use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingF
 use datafusion::optimizer::{AnalyzerRule, Optimizer, OptimizerConfig, OptimizerRule};
 
 use crate::plans::edit_expressions;
-use crate::{asof, dialect, fixes, lambdas, lookalikes, rules, splitting, subqueries};
+use crate::{asof, dialect, fixes, lambdas, lookalikes, rules, splitting, stored, subqueries};
 
 /// Rewrites one operator of a plan.
 type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
@@ -144,6 +144,10 @@ const TIDY: &[Step] = &[
 pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     let plan = apply(BEFORE_COERCION, subqueries::correlated_ctes::mark(plan)?, state)?;
     let plan = dialect::coercion::coerce(ResolveGroupingFunction::new().analyze(plan, state.config_options())?)?;
+    let plan = match stored::needs_all_digits(state) {
+        true => plan,
+        false => apply(&[Expressions(stored::let_decimals_be_rounded)], plan, state)?,
+    };
     let plan = apply(BETWEEN_COERCIONS, plan, state)?;
     subqueries::refuse_leftovers(&plan)?;
     let plan = lookalikes::check(plan, state)?;

@@ -151,6 +151,10 @@ impl<'a> Scope<'a> {
         }
     }
 
+    pub fn in_state(&self, state: &'a SessionState) -> Self {
+        Scope::new(self.catalog, self.script, state)
+    }
+
     /// The scope in which 0.1.0 would have planned the script, unless that has chosen its dialect.
     pub fn as_released(&self) -> Option<Self> {
         let released = || Scope { unchosen: Dialect::Released, ..Scope::new(self.catalog, self.script, self.state) };

@@ -9,9 +9,12 @@ use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::utils::base_type;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
+use datafusion::execution::SessionState;
 use datafusion::functions::datetime::expr_fn::to_local_time;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Values, cast, lit};
-use reweave_functions::casts::{NEAREST_FLOAT, WHOLE_MICROSECONDS, checked, items_of, prepared, scale};
+use reweave_functions::casts::{
+    HELD_BY_DOUBLE, NEAREST_FLOAT, WHOLE_MICROSECONDS, checked, has_part, items_of, prepared, scale,
+};
 use reweave_functions::times::TIMESTAMP;
 use reweave_tables::{Clause, Destination};
 
@@ -125,9 +128,39 @@ fn pairs_of(plan: &LogicalPlan, to: &Destination, scope: &Scope) -> Vec<(usize, 
     }
 }
 
+/// Marks the state in which a write is planned if it stores a float in an exact column.
+struct NeedsAllDigits;
+
+/// The state to plan the write again with, if `plan` gives a float to an exact column. That float may have been a long decimal
+/// until it met a double, in a UNION or a CASE, and the writer could not see what it has lost.
+pub fn state_for_all_digits(plan: &LogicalPlan, to: &Destination, scope: &Scope) -> Option<SessionState> {
+    let takes_float = |(column, at): (usize, usize)| {
+        let (given, kept) = (plan.schema().field(at).data_type(), to.schema.field(column).data_type());
+        has_part(given, kept, |given, kept| given.is_floating() && scale(kept).is_some())
+    };
+    pairs_of(plan, to, scope).into_iter().any(takes_float).then(|| {
+        let mut state = scope.state.clone();
+        state.config_mut().set_extension(Arc::new(NeedsAllDigits));
+        state
+    })
+}
+
+pub fn needs_all_digits(state: &SessionState) -> bool {
+    state.config().get_extension::<NeedsAllDigits>().is_some()
+}
+
+/// In any other statement, a decimal beside a double becomes the nearest one.
+pub fn let_decimals_be_rounded(part: &mut Expr, _: &DFSchema) -> Result<()> {
+    if HELD_BY_DOUBLE.is_called_by(part)
+        && let Expr::ScalarFunction(call) = part
+    {
+        *part = call.args.swap_remove(0);
+    }
+    Ok(())
+}
+
 /// A time in a named zone goes by that zone's clocks where the column has no zone, as in a cast. `plan` is optimized.
-pub fn convert_for(plan: LogicalPlan, to: Option<&Destination>, scope: &Scope) -> crate::Result<LogicalPlan> {
-    let Some(to) = to else { return Ok(plan) };
+pub fn convert_for(plan: LogicalPlan, to: &Destination, scope: &Scope) -> crate::Result<LogicalPlan> {
     let schema = plan.schema().clone();
     let mut values: Vec<_> = columns_of(&schema).collect();
     for (column, at) in pairs_of(&plan, to, scope) {

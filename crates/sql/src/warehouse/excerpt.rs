@@ -172,7 +172,7 @@ pub(super) fn is_reserved(function: &str) -> bool {
 /// name would make every query depend on it.
 pub(super) fn was_built_in_later(function: &str) -> bool {
     const NAMES: &str = "printf regexp_extract_all strptime time_bucket to_json try_strptime typeof \
-                         constant_key digest_of_value meets_as_double of_one_sort";
+                         constant_key digest_of_value held_by_double meets_as_double of_one_sort";
     NAMES.split(' ').any(|name| name == function)
 }
 

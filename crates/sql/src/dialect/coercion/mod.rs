@@ -27,7 +27,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use itertools::Itertools;
-use reweave_functions::casts::{checked, scale};
+use reweave_functions::casts::{checked, held_by_double, scale};
 use reweave_functions::floats::{AMONG_INTEGERS, AMONG_NUMBERS, FITS_FLOAT, in_halves};
 use reweave_functions::intervals::{AS_INTERVAL, INTERVAL, SCALE_INTERVAL};
 use reweave_functions::numbers::NOT_NEGATIVE;
@@ -122,14 +122,18 @@ fn in_operator(mut node: LogicalPlan) -> Result<LogicalPlan> {
             }
             // DataFusion starts from the types that the UNION has.
             union.schema = with_types(&union.schema, &branches[0])?;
-            union.inputs.iter_mut().zip(&branches).try_for_each(|(rows, types)| convert_rows(rows, types))?
+            union
+                .inputs
+                .iter_mut()
+                .zip(&branches)
+                .try_for_each(|(rows, types)| convert_rows(rows, types, Meeting::United))?
         }
         // Each round is read from a table that has the types with which the query was planned.
         LogicalPlan::RecursiveQuery(query) => {
             let types = query.schema.fields().iter().map(|field| field.data_type().clone()).collect_vec();
-            convert_rows(&mut query.static_term, &types)?;
+            convert_rows(&mut query.static_term, &types, Meeting::United)?;
             check_implied_casts(Arc::make_mut(&mut query.recursive_term))?;
-            convert_rows(&mut query.recursive_term, &types)?
+            convert_rows(&mut query.recursive_term, &types, Meeting::United)?
         }
         LogicalPlan::Values(rows) => unify_columns(rows)?,
         _ => {}
@@ -159,8 +163,8 @@ fn unite_sides(join: &mut Join) -> Result<()> {
         }
         types.iter_mut().zip(operands).for_each(|(types, operand)| types.push(operand.data_type));
     }
-    convert_rows(left, &types[0])?;
-    convert_rows(&mut join.right, &types[1])
+    convert_rows(left, &types[0], Meeting::United)?;
+    convert_rows(&mut join.right, &types[1], Meeting::Compared)
 }
 
 /// DataFusion has coerced VALUES while planning them. [`super::spellings::in_query`] has hidden the written casts.
@@ -184,7 +188,8 @@ fn check_implied_casts(rounds: &mut LogicalPlan) -> Result<()> {
         }
         if let Expr::Cast(Cast { expr, field }) = value {
             let from = expr.get_type(values.input.schema())?;
-            **expr = checked(std::mem::take(expr), &from, field.data_type())?;
+            let to = field.data_type();
+            **expr = checked(held_by_double(std::mem::take(expr), &from, to)?, &from, to)?;
         }
     }
     Ok(())
@@ -254,7 +259,7 @@ fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
             }
             choose_types(&mut operands, Meeting::Compared)?;
             convert(expr, &operands[0].data_type, schema)?;
-            convert_rows(&mut subquery.subquery, std::slice::from_ref(&operands[1].data_type))
+            convert_rows(&mut subquery.subquery, std::slice::from_ref(&operands[1].data_type), Meeting::Compared)
         }
         // What it is only tested against must not make 7 of '007', or a timestamp of a date.
         Expr::ScalarFunction(call)
@@ -319,6 +324,9 @@ fn in_lag(arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
         DataType::Duration(_) if default.get_type(schema)?.is_string() || has_days(default) => {
             *values = AS_INTERVAL.call([std::mem::take(values)]);
             convert(default, &INTERVAL, schema)
+        }
+        DataType::Float64 if default.get_type(schema)?.is_decimal() => {
+            convert_in(Meeting::Chosen, default, &DataType::Float64, schema)
         }
         given if given.is_numeric() || given.is_null() => Ok(()),
         given => convert(default, &given, schema),
@@ -695,7 +703,10 @@ fn unify(mut values: Vec<&mut Expr>, meeting: Meeting, schema: &DFSchema) -> Res
         }
     }
     choose_types(&mut operands, meeting)?;
-    values.into_iter().zip(operands).try_for_each(|(value, operand)| convert(value, &operand.data_type, schema))
+    values
+        .into_iter()
+        .zip(operands)
+        .try_for_each(|(value, operand)| convert_in(meeting, value, &operand.data_type, schema))
 }
 
 fn fields_of_row(value: &mut Expr) -> Option<&mut Vec<Expr>> {
@@ -703,6 +714,15 @@ fn fields_of_row(value: &mut Expr) -> Option<&mut Vec<Expr>> {
         Expr::ScalarFunction(call) if call.func.name() == "struct" => Some(&mut call.args),
         _ => None,
     }
+}
+
+/// As [`convert`]. A decimal that becomes a double of the result also gets a check, which [only some writes keep](crate::stored).
+fn convert_in(meeting: Meeting, value: &mut Expr, to: &DataType, schema: &DFSchema) -> Result<()> {
+    if meeting != Meeting::Compared && digits_of(value).is_none() {
+        let from = value.get_type(schema)?;
+        *value = held_by_double(std::mem::take(value), &from, to)?;
+    }
+    convert(value, to, schema)
 }
 
 /// Adds a cast that fails for a value that it would change.
@@ -727,7 +747,7 @@ fn holds(number: &DataType, places: i8) -> bool {
     scale(number).is_none_or(|kept| kept >= places)
 }
 
-fn convert_rows(rows: &mut Arc<LogicalPlan>, types: &[DataType]) -> Result<()> {
+fn convert_rows(rows: &mut Arc<LogicalPlan>, types: &[DataType], meeting: Meeting) -> Result<()> {
     let schema = rows.schema().clone();
     if schema.fields().iter().zip(types).any(|(field, to)| field.data_type() != to) {
         let mut values = columns_of(&schema).collect_vec();
@@ -735,7 +755,7 @@ fn convert_rows(rows: &mut Arc<LogicalPlan>, types: &[DataType]) -> Result<()> {
             let operand = Operand::in_rows(rows, position);
             match operand.is_float_constant() && to.is_decimal() || operand.is_literal() && *to == DataType::Float32 {
                 true => *value = cast(std::mem::take(value), to.clone()),
-                false => convert(value, to, &schema)?,
+                false => convert_in(meeting, value, to, &schema)?,
             }
         }
         *rows = project_as(rows.clone().into(), values, &schema)?.data.into();
