@@ -104,6 +104,8 @@ def test_a_pivot_of_a_structs_field_groups_by_the_other_columns(cluster):
         ("10:11:12,5+01:00", "%H:%M:%S,%g%z", "09:11:12.5"),
         ("15:30 PM", "%H:%M %p", "15:30:00"),
         ("03:30 PM", "%H:%M %p", "15:30:00"),
+        ("03:30:00 PM", "%T %p", "15:30:00"),
+        ("12:30:00 AM", "%X %p", "00:30:00"),
     ],
 )
 def test_try_strptime_reads_what_duckdb_reads(cluster, text, form, expected):

@@ -1,26 +1,10 @@
-"""Queries that give another answer than DuckDB, or are refused although they are sound."""
+"""Queries that are refused although they are sound."""
 
 import psycopg
 import pytest
 from harness.conversation import answer
 from harness.open_bugs import open_bug
 from harness.postgres import connect, served
-
-
-@open_bug("wrong", "the subtotal has both keys")
-def test_equal_constants_are_two_keys_of_a_rollup(cluster):
-    query = (
-        "SELECT count(*) AS n FROM (SELECT 'a' AS k, '{}' AS j FROM range(2) GROUP BY ROLLUP (k, j)) WHERE j IS NULL"
-    )
-    assert cluster.run(query.format("b")).rows["n"].to_pylist() == [2]
-    assert cluster.run(query.format("a")).rows["n"].to_pylist() == [2], "the subtotal has both keys"
-
-
-@open_bug("wrong", "it gave NULL")
-def test_try_strptime_reads_a_whole_clock_beside_pm(cluster):
-    query = "SELECT hour(try_strptime('2027-01-05 03:30:00 PM', '%Y-%m-%d {} %p')) AS h"
-    assert cluster.run(query.format("%H:%M:%S")).rows["h"].to_pylist() == [15]
-    assert cluster.run(query.format("%T")).rows["h"].to_pylist() == [15], "it gave NULL"
 
 
 @open_bug("promise", "it is refused")

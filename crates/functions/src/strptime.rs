@@ -56,7 +56,7 @@ fn by_any_form(text: &str, format: &str) -> Result<ShownAndUtc> {
         by_format(&format!("{start}.{rest}"), &format!("{before}.%f{after}")).ok()
     };
     by_format(text, format).or_else(|error| {
-        let of_halves = format.contains("%p").then(|| format.replace("%H", "%I"));
+        let of_halves = format.contains("%p").then(|| format.replace("%T", "%H:%M:%S").replace("%H", "%I"));
         with_point(format)
             .or_else(|| of_halves.and_then(|it| by_format(text, &it).ok().or_else(|| with_point(&it))))
             .ok_or(error)

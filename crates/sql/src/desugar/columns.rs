@@ -257,6 +257,7 @@ impl Walk<'_> {
         }
 
         let moved = self.sort_keys(select, order, &outputs, &mut level)?;
+        constant_keys::stand_in_for_plain(select, order, &outputs, &level);
         duplicate_names::tell_apart(select, order, &level);
         if !self.is_result || order.is_some() {
             unnested_structs::mark(&mut select.projection);

@@ -187,7 +187,11 @@ fn shape_of(expr: &Expr) -> u64 {
     each_own_expression(&mut bracketed, |part| match part {
         Expr::Nested(inner) => *part = take(inner),
         Expr::Cast { .. } | Expr::TypedString(_) | Expr::Value(_) => strip_cast(part),
-        _ if is_call_of(part, &["spelled_out"]) => strip_cast(part),
+        _ if is_call_of(part, &["spelled_out"]) => {
+            if !constant_keys::marks_twin(part) {
+                strip_cast(part)
+            }
+        }
         _ => {
             if matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. }) {
                 subqueries.push(part.to_string());
