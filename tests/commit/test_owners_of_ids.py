@@ -43,6 +43,37 @@ def test_a_refused_repeat_does_not_take_a_commit_back(tmp_path, edit):
         assert waited_for["state"] == ("failed" if edit else "succeeded")
 
 
+@pytest.mark.parametrize(
+    "script",
+    ["INSERT INTO other VALUES (1)", "INSERT INTO missing VALUES (1)", "INSRT INTO t VALUES (1)"],
+    ids=["another table", "no such table", "no statement"],
+)
+def test_a_forgotten_id_that_comes_with_another_script_still_shows_its_commit(tmp_path, script):
+    """It commits without the cluster, which so has no record of it."""
+    for statement in "CREATE TABLE t (n BIGINT)", "CREATE TABLE other (n BIGINT)":
+        rows(in_warehouse(tmp_path, statement))
+    rows(in_warehouse(tmp_path, "INSERT INTO t VALUES (1)", "--job-id", "night"))
+    with warehouse(tmp_path) as site:
+        assert site.run(script, "--job-id", "night").returncode == 2
+        assert (state_of(site, "night"), cancel(site, "night").returncode) == ("succeeded", 1)
+        assert [it["state"] for it in site.ask("jobs") if it["id"] == "night"] == ["succeeded"]
+        waited_for = json.load(urllib.request.urlopen(f"http://{site.addresses[0]}/api/jobs/night?wait_ms=1"))
+        assert waited_for["state"] == "failed"
+        assert site.run(script, "--job-id", "night").returncode == 2
+        assert site.run("INSERT INTO t VALUES (1)", "--job-id", "night").returncode == 0
+        assert sql(site, "SELECT count(*) FROM t") == ["1"]
+        assert site.run("INSRT INTO t VALUES (1)", "--job-id", "unused").returncode == 2
+        assert (state_of(site, "unused"), cancel(site, "unused").returncode) == ("failed", 0)
+
+
+@open_bug("wrong", shows="it shows failed")
+def test_a_forgotten_id_that_wrote_to_a_path_still_shows_its_commit(tmp_path):
+    rows(in_warehouse(tmp_path, f"COPY (SELECT 1 AS n) TO '{tmp_path / 't'}' {APPEND}", "--job-id", "night"))
+    with warehouse(tmp_path) as site:
+        assert site.run("CPY t", "--job-id", "night").returncode == 2
+        assert state_of(site, "night") == "succeeded", "it shows failed"
+
+
 @pytest.mark.parametrize("by, state", [("root", "failed"), ("bo", "succeeded"), ("an earlier release", "unknown")])
 def test_a_failed_job_stays_failed_once_a_vacuum_has_cleaned_the_log(tmp_path, by, state):
     """That is if another user has committed its id. Its own user does so on another cluster."""

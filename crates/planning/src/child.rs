@@ -32,7 +32,7 @@ use crate::messages::{Awaited, CatalogText, Output, PreparedScript, Question, Re
 use crate::options::{PlannerOptions, PlanningLimits};
 use crate::stage::PlannedStage;
 use crate::submission::{dialect_of, read_options};
-use crate::verdicts::{abort_run, await_verdict, find_verdict, may_have_committed};
+use crate::verdicts::{abort_run, await_verdict, find_verdict, may_have_committed, or_commit_elsewhere};
 
 /// Planning recurses as deeply as the query nests. Only the pages that it touches cost memory.
 const STACK_BYTES: usize = 128 << 20;
@@ -173,7 +173,9 @@ impl Server {
             match table {
                 Table::Of(it) | Table::Awaited(it) => outputs_of(it, Some(job)).await.map(|outputs| outputs.all),
                 Table::Aborting(table, _) => Ok(vec![table]),
-                Table::Recorded(Output { table, name, .. }) | Table::Cancelling(Output { table, name, .. }, _) => {
+                Table::Recorded(Output { table, name, .. })
+                | Table::Failed(Output { table, name, .. })
+                | Table::Cancelling(Output { table, name, .. }, _) => {
                     let mut all = Vec::from_iter(table.clone());
                     if let Some((warehouse, (schema, name))) = warehouse.as_ref().zip(name) {
                         let name = &Key::Relation(schema, name);
@@ -266,7 +268,8 @@ impl Server {
                                     .verdict_among(&tables)
                                     .await
                             };
-                            ask_as_own(warehouse, &tables, &job, stores, ask).await
+                            let found = ask_as_own(warehouse, &tables, &job, stores, ask).await?;
+                            or_commit_elsewhere(found, warehouse, &tables, &job, stores).await
                         }
                         Table::Awaited(it) => {
                             let outputs = outputs_of(it, Some(&job)).await?;
@@ -274,9 +277,11 @@ impl Server {
                             ask_as_own(warehouse, &outputs.all, &job, stores, ask).await
                         }
                         _ => {
+                            let knows_others = warehouse.filter(|_| matches!(table, Table::Failed(_)));
                             let tables = locate(table, &job).await?;
                             let ask = async |job: &_| find_verdict(&tables, job, stores).await;
-                            ask_as_own(warehouse, &tables, &job, stores, ask).await
+                            let found = ask_as_own(warehouse, &tables, &job, stores, ask).await?;
+                            or_commit_elsewhere(found, knows_others, &tables, &job, stores).await
                         }
                     }
                 };

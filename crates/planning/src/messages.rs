@@ -88,6 +88,8 @@ pub enum Table {
     Aborting(String, u32),
     /// That of an earlier run, and the venues of the id's other runs.
     Recorded(Output),
+    /// The same, or else any other that has the id's commit, if the warehouse knows that the id was sent there.
+    Failed(Output),
     /// The same, once it has been told of the id's cancel.
     Cancelling(Output, Cancel),
 }

@@ -8,6 +8,7 @@ use reweave_delta::log::Log;
 use reweave_sql::{Outputs, Result, limits};
 use reweave_storage::{Access, Stores, parse_location, show_location};
 use reweave_tables::JobIdentity;
+use reweave_warehouse::Warehouse;
 
 pub const TABLES_ASKED_AT_ONCE: usize = 16;
 
@@ -45,6 +46,22 @@ pub async fn find_verdict(outputs: &[String], job: &JobIdentity, stores: &Stores
     };
     let verdicts = stream::iter(outputs).map(find).buffered(TABLES_ASKED_AT_ONCE).try_collect::<Vec<_>>();
     Ok(limits::lifted_for(verdicts).await?.into_iter().flatten().rev().max_by_key(|(_, verdict)| verdict.reach()))
+}
+
+/// What was `found` in the `asked` tables, unless the id has committed to another, with a script that is no longer on record.
+pub async fn or_commit_elsewhere(
+    found: Found,
+    warehouse: Option<&Warehouse>,
+    asked: &[String],
+    job: &JobIdentity,
+    stores: &Stores,
+) -> Result<Found> {
+    let Some(warehouse) = warehouse.filter(|_| !matches!(found, Some((_, Verdict::Committed(_))))) else {
+        return Ok(found);
+    };
+    let catalog = warehouse.root.catalog();
+    let finding = stores.watch_mount(&catalog, warehouse.commit_elsewhere(job, asked, stores));
+    Ok(limits::lifted_for(finding).await?.or(found))
 }
 
 /// See [`reweave_tables::abort_run`].

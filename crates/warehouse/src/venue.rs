@@ -9,6 +9,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use reweave_commit::id::Found;
 use reweave_commit::{Verdict, names_of_owner, qualified_id, shares_ids};
 use reweave_delta::commit::{JobIdentity, find_commit, open_to_ask, run_name};
 use reweave_delta::log::Log;
@@ -100,23 +101,43 @@ impl Warehouse {
             // It reads the lists of all its owner's names, and adds only to its own.
             let mut is_listed = name != user.name;
             for number in 1.. {
-                let file = uses.root.clone().join(format!("_{}", run_name(&format!("{name}/{job_id}"), number)));
+                let file = use_in(&uses, name, job_id, number);
                 if !is_listed {
                     create_if_absent(&*uses.store, &file, self.venue_text(log, user, stores).await?.into()).await?;
                 }
                 let Some((used, _)) = self.read_venue(&uses, &file).await? else { break };
                 is_listed |= used == *log;
-                if used == *log {
-                    continue;
-                }
-                let job = if used == self.root.catalog() { &self.identify(&job, stores).await? } else { &job };
-                if matches!(find_commit(&used, job, stores).await?, Some(Verdict::Committed(_))) {
+                if used != *log && self.commit_in(&used, &job, stores).await?.is_some() {
                     let (used, advice) = (show_location(&used), "other work needs a new --job-id");
                     return Err(Error::Script(format!("job {job_id} has already committed to {used}; {advice}")));
                 }
             }
         }
         Ok(())
+    }
+
+    /// The commit of the job's id in any log that its user has sent it to, but for those that have been `asked`.
+    pub async fn commit_elsewhere(&self, job: &JobIdentity, asked: &[String], stores: &Stores) -> Result<Found> {
+        let uses = Log::open(&self.root.uses(), Access::Read, stores).await?;
+        let job = JobIdentity::of_any_script(&job.id, &job.user);
+        for name in names_of_owner(&job.user) {
+            for number in 1.. {
+                let Some((used, _)) = self.read_venue(&uses, &use_in(&uses, name, &job.id, number)).await? else {
+                    break;
+                };
+                if !asked.contains(&show_location(&used))
+                    && let Some(commit) = self.commit_in(&used, &job, stores).await?
+                {
+                    return Ok(Some((show_location(&used), commit)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    async fn commit_in(&self, log: &Url, job: &JobIdentity, stores: &Stores) -> Result<Option<Verdict>> {
+        let job = if *log == self.root.catalog() { &self.identify(job, stores).await? } else { job };
+        Ok(find_commit(log, job, stores).await?.filter(|it| matches!(it, Verdict::Committed(_))))
     }
 
     /// Takes from `logs`, which have all had the name, those that can have no verdict on the job.
@@ -307,6 +328,11 @@ impl Warehouse {
 /// It is hidden, since a catalog is made only in a folder that shows no files.
 fn path_in(venues: &Log, name: &Key, job_id: &str, run: u32) -> Path {
     venues.root.clone().join(format!("_{}", run_name(&format!("{}/{job_id}", name.stored()), run)))
+}
+
+/// An entry in the list of the logs that a user has sent the id to.
+fn use_in(uses: &Log, user: &str, job_id: &str, number: u32) -> Path {
+    uses.root.clone().join(format!("_{}", run_name(&format!("{user}/{job_id}"), number)))
 }
 
 /// An empty file that tells the first user that another has had the id for this name too.

@@ -30,9 +30,11 @@ pub(super) fn output_of(run: &JobStatus) -> Option<Output> {
     (output.table.is_some() || output.name.is_some()).then_some(output)
 }
 
-/// The table that may have the commit of another run, if this one has made none.
+/// The table that may have the commit of another run, if this one has made none. A refused script may name no table, and the
+/// warehouse may yet know of one.
 pub(super) fn table_to_ask(run: &JobStatus) -> Option<Output> {
-    output_of(run).filter(|_| run.state.is_failed_or_cancelled())
+    let unnamed = (run.bad_script && !api::is_generated_id(&run.id)).then(Output::default);
+    output_of(run).or(unnamed).filter(|_| run.state.is_failed_or_cancelled())
 }
 
 pub(super) fn as_slow(run: JobStatus) -> JobStatus {
@@ -52,7 +54,7 @@ impl Coordinator {
         let lookup = async move {
             let listings = &coordinator.process.lookups.listings;
             let _place = match &table {
-                Table::Recorded(output) if is_for_listing => Some(listings.take(&user.name, output.bucket()).await),
+                Table::Failed(output) if is_for_listing => Some(listings.take(&user.name, output.bucket()).await),
                 _ => None,
             };
             // An outage is told at once, and is not waited out while the client is kept.
@@ -79,7 +81,16 @@ impl Coordinator {
     }
 
     pub(super) async fn as_shown_in(&self, call: Call, run: JobStatus, user: &User) -> JobStatus {
-        self.as_shown_by(Table::Recorded, ("status", call), run.clone(), user).await.unwrap_or_else(|| as_slow(run))
+        self.as_shown_by(Table::Failed, ("status", call), run.clone(), user).await.unwrap_or_else(|| as_slow(run))
+    }
+
+    /// For whoever has waited for this run's script. A commit to another table is not that script's.
+    pub(super) async fn as_its_own_table_shows(&self, run: JobStatus, user: &User) -> JobStatus {
+        if output_of(&run).is_none() {
+            return run;
+        }
+        let purpose = ("wait", Call::Since(Instant::now()));
+        self.as_shown_by(Table::Recorded, purpose, run.clone(), user).await.unwrap_or_else(|| as_slow(run))
     }
 
     /// It gives `None` while the table is slow to answer, but in no known outage.
@@ -128,7 +139,7 @@ impl Coordinator {
             .zip(run.table.as_ref())
             .and_then(|(active, table)| rival(&active.ledger.lock(), &run.id, &run.user, table));
         let table = |output| match self.process.options.throwaway || has_rival.is_some() {
-            true => Table::Recorded(output),
+            true => Table::Failed(output),
             false => Table::Cancelling(output, Cancel { by, order }),
         };
         self.as_shown_by(table, (&format!("cancel/{}", order.has_retry), call), run, user).await

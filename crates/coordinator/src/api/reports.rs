@@ -101,7 +101,7 @@ impl Coordinator {
         let call = Call::Since(deadline - TABLE_PATIENCE);
         failures.sort_by_key(|run| is_generated_id(&run.id));
         let check = async |run: &mut JobStatus| {
-            let asking = timeout_at(deadline, self.as_shown_by(Table::Recorded, (LISTING, call), run.clone(), user));
+            let asking = timeout_at(deadline, self.as_shown_by(Table::Failed, (LISTING, call), run.clone(), user));
             let shown = if Instant::now() < deadline { asking.await.ok().flatten() } else { None };
             let shown = shown.unwrap_or_else(|| as_slow(run.clone()));
             if shown.state != JobState::Unknown || !is_generated_id(&run.id) {

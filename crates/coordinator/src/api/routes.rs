@@ -237,7 +237,7 @@ async fn status(here: Here, user: Asker, JobName(job): JobName, query: Query<Par
     let run = here.wait(&job, Duration::from_millis(query.wait_ms).min(LONGEST_WAIT), &user).await?;
     // Whoever waits for a script that was refused for its id must not take the other script's commit for that one's.
     let is_as_recorded = query.this_run || run.id_was_taken;
-    shown(&here, &user, Ok(if is_as_recorded { run } else { here.as_its_table_shows(run, &user).await })).await
+    shown(&here, &user, Ok(if is_as_recorded { run } else { here.as_its_own_table_shows(run, &user).await })).await
 }
 
 async fn set_priority(here: Here, user: Asker, Path((job, priority)): Path<(String, i32)>) -> Answer<Json<JobStatus>> {
