@@ -1,5 +1,7 @@
 """A commit of ours that has been damaged gives an error, and never other rows."""
 
+import json
+
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable
@@ -7,6 +9,7 @@ from harness.command_line import alone, answer, is_refused, rows
 from harness.commits import append, who_is_in
 from harness.delta import commit_file
 from harness.open_bugs import open_bug
+from harness.site import sql, warehouse
 
 QUERY = "SELECT id FROM './t' WHERE id >= 0 ORDER BY id"
 
@@ -53,6 +56,29 @@ def test_a_vacuum_takes_the_hash_of_erased_bounds_out_of_the_log(tmp_path):
         rows(alone(tmp_path, statement))
     rows(alone(tmp_path, append(table)))
     assert f'"reweaveSeal":"{0:016} ' in commit_file(table, 0).read_text() and who_is_in(table) == ["job"]
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True], ids=["as it was written", "after a VACUUM"])
+def test_a_flipped_bit_in_a_checkpoint_of_ours_gives_an_error_or_the_right_rows(tmp_path, is_rewritten):
+    table, query = tmp_path / "t", "SELECT count(*), sum(id) FROM './t' WHERE id < 20"
+    with warehouse(tmp_path) as site:
+        copy = "COPY (SELECT {} AS id) TO '{}' STORED AS DELTA OPTIONS ('mode' 'append')"
+        sql(site, *(copy.format(number, table) for number in range(34)))
+        [checkpoint] = table.glob("_delta_log/*.checkpoint.parquet")
+        written = checkpoint.read_bytes()
+        if is_rewritten:
+            sql(site, f"DELETE FROM '{table}' WHERE id = 25", f"VACUUM '{table}' RETAIN 0 HOURS FORCE")
+    sound = checkpoint.read_bytes()
+    assert (sound != written, len(sound)) == (is_rewritten, len(written))
+    assert json.loads((table / "_delta_log/_last_checkpoint").read_text())["sizeInBytes"] == len(sound)
+    assert len(DeltaTable(table).file_uris()) == 34 - is_rewritten and answer(tmp_path, query) == ["20,190"]
+    for at in range(4, len(sound) - 8, len(sound) // 40):
+        checkpoint.write_bytes(sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :])
+        done = alone(tmp_path, query)
+        if b"reweaveSeal" not in checkpoint.read_bytes():
+            assert rows(done) == ["20,190"]
+        else:
+            assert is_refused(done, "is not as it was written"), at
 
 
 @open_bug("wrong", shows="a damaged checkpoint has hidden rows")

@@ -70,7 +70,6 @@ def test_a_vacuum_spares_a_registered_clone_that_its_source_has_no_true_note_of(
         assert_whole(in_warehouse(folder, "FROM c", warehouse=warehouse), ["job"])
 
 
-@open_bug("security", "silently left the row")
 def test_a_forced_vacuum_erases_deleted_rows_after_their_clone_was_dropped_or_says_that_it_has_not(tmp_path):
     for folder, had_clone in both(tmp_path):
         rows(alone(folder, append(table := folder / "t", "secret")))

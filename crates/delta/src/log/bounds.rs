@@ -4,7 +4,6 @@
 //! returns nothing if there is no such bound.
 
 use std::collections::HashSet;
-use std::iter::repeat_n;
 
 use bytes::Bytes;
 use parquet::basic::{Compression, Type};
@@ -22,8 +21,6 @@ use super::ROWS_AT_ONCE;
 use crate::{Error, Result};
 
 const BOUNDS: [&str; 2] = ["minValues", "maxValues"];
-/// A Parquet file ends with its footer's length and a magic number.
-const TAIL_BYTES: usize = 8;
 
 pub(super) fn json_without(file: Bytes, erased: &HashSet<String>) -> Result<Option<Vec<u8>>> {
     let mut new = file.to_vec();
@@ -62,12 +59,7 @@ pub(super) fn json_without(file: Bytes, erased: &HashSet<String>) -> Result<Opti
 /// It goes column by column and not through Arrow, which would not give another program's schema back as it was.
 pub(super) fn parquet_without(file: Bytes, erased: &HashSet<String>) -> Result<Option<Vec<u8>>> {
     let new = rewrite_parquet(&file, erased).map_err(|error| Error::Data(error.to_string()))?;
-    Ok(new.map(|mut new| {
-        let tail = new.len() - TAIL_BYTES;
-        let footer = tail - u32::from_le_bytes(*new[tail..].first_chunk().expect("it has a tail")) as usize;
-        new.splice(footer..footer, repeat_n(0, file.len().saturating_sub(new.len())));
-        new
-    }))
+    Ok(new.map(|new| super::seal::padded_checkpoint(new, file.len())))
 }
 
 fn rewrite_parquet(file: &Bytes, erased: &HashSet<String>) -> ParquetResult<Option<Vec<u8>>> {

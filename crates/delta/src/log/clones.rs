@@ -81,6 +81,17 @@ impl Log {
         Ok(own.iter().any(|file| needed.contains(&super::name_in(url_of(&self.location, &file.location).as_str()))))
     }
 
+    /// What to tell whoever means to erase rows. A clone's files outlast its DROP, and so does its note.
+    pub async fn notice_of_clones(&self, stores: &Stores) -> Result<Option<String>> {
+        let notes = show_location(&url_of(&self.location, &self.root.clone().join(FOLDER)));
+        Ok(self.is_needed_by_clone(stores).await?.then(|| {
+            format!(
+                "the files that a shallow clone has are kept, with any rows that were deleted here, even if the clone was dropped. \
+                To give a clone up, delete the file in {notes} that names it, and run the VACUUM again"
+            )
+        }))
+    }
+
     async fn files_elsewhere(&self) -> Result<Option<Vec<Url>>> {
         let Some(newest) = self.load(None).await? else { return Ok(None) };
         let files = self.replay_files(&newest, false).await?;

@@ -236,6 +236,11 @@ impl LogCache {
             let problem = format!("its log is damaged: the file of version {version} is not as it was written");
             return Err(refusal(Error::about(&self.location, problem)));
         }
+        if path.extension() == Some("parquet") && super::seal::is_checkpoint_broken(&bytes) {
+            let name = path.filename().unwrap_or_default();
+            let problem = format!("its log is damaged: the checkpoint {name} is not as it was written");
+            return Err(refusal(Error::about(&self.location, problem)));
+        }
         let decoding = super::checkpoint::check(path.filename().unwrap_or_default(), bytes.clone()).await;
         if decoding.map_err(refusal)? == Decoding::Heavy {
             self.add_to_turn(super::turn::HEAVY_DECODING_BYTES).await.map_err(refusal)?;
@@ -252,6 +257,14 @@ fn version_in(file: &Path) -> Option<(u64, &str)> {
 
 fn refusal(error: Error) -> object_store::Error {
     object_store::Error::Generic { store: "Storage", source: error.into() }
+}
+
+/// What the library writes, with a seal if it is a checkpoint.
+fn as_stored(table: &Url, file: &Path, mut payload: PutPayload) -> object_store::Result<PutPayload> {
+    if file.extension() == Some("parquet") {
+        payload = super::seal::sealed_checkpoint(bytes::Bytes::from(payload).into()).into();
+    }
+    check_size(table, file, payload.content_length() as u64).map(|()| payload)
 }
 
 fn check_size(table: &Url, file: &Path, bytes: u64) -> object_store::Result<()> {
@@ -305,8 +318,7 @@ impl ObjectStore for LogCache {
         if path.filename() == Some(HINT) && self.spares_hint.load(Ordering::Relaxed) {
             return self.files.put_opts(path, payload, options).await;
         }
-        check_size(&self.location, path, payload.content_length() as u64)?;
-        self.store.put_opts(path, payload, options).await
+        self.store.put_opts(path, as_stored(&self.location, path, payload)?, options).await
     }
 
     async fn put_multipart_opts(
@@ -365,8 +377,7 @@ impl MultipartUpload for WholeUpload {
 
     async fn complete(&mut self) -> object_store::Result<PutResult> {
         let whole: PutPayload = self.parts.drain(..).flatten().collect();
-        check_size(&self.table, &self.path, whole.content_length() as u64)?;
-        self.store.put(&self.path, whole).await
+        self.store.put(&self.path, as_stored(&self.table, &self.path, whole)?).await
     }
 
     async fn abort(&mut self) -> object_store::Result<()> {

@@ -20,7 +20,12 @@ impl Destination {
         }
     }
 
-    pub async fn plan_vacuum(&self, retention: Option<TimeDelta>, is_forced: bool, stores: &Stores) -> Result<Work> {
+    pub async fn plan_vacuum(
+        &mut self,
+        retention: Option<TimeDelta>,
+        is_forced: bool,
+        stores: &Stores,
+    ) -> Result<Work> {
         let (log, newest) = self.newest(stores).await?;
         let retention = match (retention, retention_of(&log, &newest)) {
             (None, own) => own?,
@@ -34,6 +39,9 @@ impl Destination {
             }
             (Some(given), own) => own.map(|_| given)?,
         };
+        if is_forced && let Some(notice) = log.notice_of_clones(stores).await? {
+            self.notice = Some(notice);
+        }
         Ok(Work::Vacuum(Vacuum::plan(&log, retention, is_forced).await?))
     }
 
