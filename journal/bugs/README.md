@@ -13,6 +13,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 
 - [A dialect was skipped on a guess](a-dialect-was-skipped-on-a-guess.md)
 - [A double in one row of an `INSERT` rounded the others](a-double-rounded-the-other-rows-of-an-insert.md)
+- [A double rounded a decimal on its way into a table](a-double-rounded-a-decimal-on-its-way-into-a-table.md)
 - [A `FLOAT` column rounded a constant](a-float-column-rounded-a-constant.md)
 - [A `FLOAT` missed its constant in a list with an integer column](a-float-missed-its-constant-in-a-list.md)
 - [A `FLOAT` rounded the amount beside it](a-float-rounded-the-amount-beside-it.md)
@@ -75,6 +76,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [`trim` kept a no-break space](trim-kept-a-no-break-space.md)
 - [`trunc` keeps a decimal's places](trunc-kept-a-decimals-places.md)
 - [`try_strptime` dropped sound times](try-strptime-dropped-sound-times.md)
+- [`try_strptime` gave NULL for a whole clock beside `PM`](a-whole-clock-beside-pm-gave-null.md)
 - [`||` of lists and `regexp_like` passed over a NULL](null-arguments-were-passed-over.md)
 - [A `DISTINCT` call saw the NULLs of another](a-distinct-call-saw-anothers-nulls.md)
 - [A `NOT NULL` column was called nullable](a-not-null-column-was-called-nullable.md)
@@ -120,6 +122,8 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [An alias named `from` was refused](an-alias-named-from-was-refused.md)
 - [Columns that should have matched by name did not](names-that-missed-their-match.md)
 - [Constants were taken for each other](constants-were-taken-for-each-other.md)
+- [Equal constants were one key of a `ROLLUP`](equal-constants-were-one-key.md)
+- [A plain constant key took the place of equal constants](a-plain-constant-key-took-equal-constants.md)
 - [Different expressions shared a name, and so a value](expressions-that-shared-a-name.md)
 - [HAVING missed the alias of a key](having-missed-the-alias-of-a-key.md)
 - [Of two columns with one name, an outer query read the second](the-second-namesake-took-the-name.md)
@@ -254,6 +258,8 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [A date without dashes took every row](a-date-without-dashes-took-every-row.md)
 - [`count` took a late `NA` for a value](count-took-a-late-na-for-a-value.md)
 - [A `DELETE` read declared text as values](a-delete-read-declared-text-as-values.md)
+- [`replace_where` took declared dates by the alphabet, and so did an edit beside a word](replace-where-took-declared-dates-by-the-alphabet.md)
+- [Edits went round the check of declared text, and it made all pairs of a subquery](edits-went-round-the-check-of-declared-text.md)
 - [A check of inferred text made an inner join of an outer one](a-check-made-an-inner-join-of-an-outer-one.md)
 - [A name in another case hid the note of an export](another-case-hides-the-note-of-an-export.md)
 - [A point that may mark thousands escaped its check](points-escaped-their-check.md)
@@ -340,6 +346,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [A commit file with only a newline was read as a commit that changes nothing](a-blank-commit-file-was-passed-over.md)
 - [A commit file without bytes was read as a commit that changes nothing](an-empty-commit-file-was-passed-over.md)
 - [A damaged commit gave other rows](a-damaged-commit-gave-other-rows.md)
+- [A damaged checkpoint gave other rows](a-damaged-checkpoint-gave-other-rows.md)
 - [A Delta file was skipped by a bound whose offset from UTC lacked its seconds](bounds-with-cut-offsets.md)
 - [A filter skipped a Parquet file by statistics that had been rounded](rounded-statistics-skipped-rows.md)
 - [A flipped bit in a Parquet file changed the answer, although the file had checksums](parquet-damage-went-unnoticed.md)
@@ -449,6 +456,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [A job that was set aside left an empty commit, or an empty table](failures-left-empty-commits.md)
 - [A job whose table was deleted for good was kept for ever](a-deleted-table-kept-its-job.md)
 - [A refused repeat took a commit back](a-refused-repeat-took-a-commit-back.md)
+- [A forgotten id showed `failed` once it came with another script](a-forgotten-id-showed-failed.md)
 - [A successor made a reported failure `unknown` again, and an outage kept a job for ever](a-successor-doubted-a-reported-failure.md)
 - [A table feature that came and went let a failed job commit](a-passing-feature-let-a-failed-job-commit.md)
 - [An id committed again once its dropped table had been deleted](an-id-outlived-its-deleted-table.md)
@@ -497,6 +505,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 ### A vacuum, a restore or a cleanup deleted too much or too little
 
 - [A `DROP` and a `VACUUM` deleted the files of registered tables](files-of-registered-tables-were-deleted.md)
+- [A forced `VACUUM` silently kept the rows of a dropped clone](a-vacuum-silently-kept-a-clones-rows.md)
 - [A `RESTORE` shortened the retention](a-restore-shortened-the-retention.md)
 - [A `VACUUM` deleted raw input through a link](a-vacuum-deleted-through-a-link.md)
 - [A `VACUUM` during the commit left the table unreadable, with exit 0](a-vacuum-broke-a-commit.md)
@@ -918,6 +927,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [`dbt run --empty` deleted a model's batches](dbt-empty-deleted-batches.md)
 - [`dbt run --empty` emptied an incremental model with `full_refresh=true`](dbt-empty-emptied-a-refreshed-model.md)
 - [`dbt run --empty` ran half of a hook, and doubled its rows](dbt-empty-ran-half-a-hook.md)
+- [`dbt run --sample` replaced a model's rows by their sample](dbt-sample-replaced-rows.md)
 - [`sync_all_columns` rounded the stored rows](a-change-of-type-rounded-old-rows.md)
 - [A batch's bounds had no zone](a-batchs-bounds-had-no-zone.md)
 - [A batch's bounds were text](a-batchs-bounds-were-text.md)

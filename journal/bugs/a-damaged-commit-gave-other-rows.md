@@ -15,7 +15,7 @@ A `VACUUM` that erases bounds also erases the hash, against which guesses could 
 
 **Cost.** About 45 bytes for each commit, and a hash as it is read. An edit by hand that keeps the length must also take the seal out.
 
-**What is left.** Checkpoints, others' commits, earlier ones of ours, and those that a `VACUUM` has rewritten have no seal.
+**What is left.** Others' commits, earlier ones of ours, and those that a `VACUUM` has rewritten have no seal. [Checkpoints](a-damaged-checkpoint-gave-other-rows.md) got one later.
 
 **Tests.** `tests/commit/test_damaged_commits.py`.
 

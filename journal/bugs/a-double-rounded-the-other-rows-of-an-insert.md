@@ -6,7 +6,7 @@
 
 **Fix.** If a column of an `INSERT`'s own `VALUES` mixes floats with other numbers, and the table's is exact, each value gets that checked cast first.
 A `VALUES` or a `UNION` inside a query is still a table with one type for each column, as [the guide](../../docs/sql.md#values-of-different-types) says. So there a decimal beside a double still becomes the nearest double,
-as it does inside a struct, or beside a `CASE` whose first branch is exact.
+as it does inside a struct, or beside a `CASE` whose first branch is exact. [A later fix](a-double-rounded-a-decimal-on-its-way-into-a-table.md) refuses those where they lose digits.
 
 **Cost.** None.
 

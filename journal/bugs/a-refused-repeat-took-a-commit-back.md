@@ -10,6 +10,6 @@
 
 **Cost.** One reading of the table for such a status.
 
-**What is left.** A record knows one table. If a cluster has forgotten an id, and gets it with a script that names another table or none, its status speaks only of that script.
+**What is left.** A record knows one table. If a cluster has forgotten an id, and gets it with a script that names another table or none, its status speaks only of that script. That was [mended for named tables](a-forgotten-id-showed-failed.md).
 
 **Tests.** `test_a_refused_repeat_does_not_take_a_commit_back`.

@@ -10,6 +10,6 @@
 
 **Cost.** `--empty` no longer checks the strategy's SQL.
 
-**What is left.** `--sample` is meant to write its sample, and so replaces rows by it.
+`--sample` had [the same fault](dbt-sample-replaced-rows.md).
 
 **Tests.** `test_a_run_with_empty_changes_no_row_of_an_incremental_model_or_a_snapshot`.

@@ -10,7 +10,7 @@ Each group of fixes went to a new tester. Most of their finds were mended, and h
 | A bound text with an offset is refused inside `coalesce`. The fix caused that | A parameter without a type may not hold an offset, and this one gets none | The tester of the fixes to drivers | The same |
 | A removed warehouse is taken for an absent mount. The fix caused that | A failed statement makes the folder again before the old note is cleared | The tester of the fixes to storage | `tests/warehouse/test_absent_clones.py` |
 
-The three that a fix caused stay, since each refuses or slows where the old bug lost rows.
+[The dates](replace-where-took-declared-dates-by-the-alphabet.md), [the constants](equal-constants-were-one-key.md) and [the clock](a-whole-clock-beside-pm-gave-null.md) were mended later, and their pages name their tests. The three that a fix caused stay, since each refuses or slows where the old bug lost rows.
 
 The same tester of storage cut a commit off just before its first newline, and it passed its seal, which was looked for only in a whole line. That is mended
 (`test_a_commit_that_is_cut_off_at_the_end_of_its_seal_gives_an_error`).
