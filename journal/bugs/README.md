@@ -5,7 +5,7 @@ in all has a page of its own. A page says what was open when it was written, and
 Markers, the intent and the undo have since given way to [one verdict](../one-verdict.md), and their tests have new names.
 
 The pages are grouped by the kind of cause. One that fits two groups stands in only one.
-[Open at the limits](open-at-the-limits.md) lists finds that are not mended yet.
+[Open at the limits](open-at-the-limits.md) and [Open in plain use](open-in-plain-use.md) list finds that are not mended yet.
 
 ## SQL
 
