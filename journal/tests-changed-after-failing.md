@@ -1210,3 +1210,6 @@ For each group, a tester who had written none of it read the changed tests.
 | dbt's retries, and ids' owners | Those that pinned a doubled row or a flattened list assert the right behaviour | Mostly. `test_repeated_inserts.py` asserts a refusal that ordinary projects meet, one model of `test_dbt_command.py` was changed to keep passing, and `test_cancel_holds.py` allows a file that is left |
 | Exports, clones and the catalog's format | Old verdicts replace no file, and closing a table gives format 3 | The test for Azure no longer meets a pending copy, and an unregistered clone may give rows or an error. The test of the format was looser, and demands format 1 again |
 | `test_a_vacuum_spares_the_files_of_a_registered_shallow_clone` | It gives the deleted clone up before the last `VACUUM` | The same assertions. Nobody else has read this one |
+| `test_the_rows_of_a_hook_are_there_once_in_each_try` | A retry's model may not read what `on-run-end` has changed, so the first statement of `on-run-end` makes the counts | Yes: the same counts |
+| `test_a_retry_does_not_double_the_stamped_rows_of_on_run_start` | For that reason too, its model no longer reads the stamped rows | It was weaker, since nothing checked the stamp. `on-run-end` now counts the rows that have it. Nobody else has read that mend |
+| `test_an_own_materialization_may_drop_its_stage_and_prune_in_a_post_hook` | A delete after `main` is refused, so the model prunes in a post-hook | It was weaker, since the hook of `staged` never ran. Both hooks now run and must remove a row, and the stage must be gone. Nobody else has read that mend |

@@ -926,8 +926,11 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [`dbt debug` always crashed](dbt-debug-crashed.md)
 - [`dbt run --empty` deleted a model's batches](dbt-empty-deleted-batches.md)
 - [`dbt run --empty` emptied an incremental model with `full_refresh=true`](dbt-empty-emptied-a-refreshed-model.md)
+- [A run with `--empty` failed on a renamed column of a refreshed model](dbt-empty-refused-a-renamed-column.md)
 - [`dbt run --empty` ran half of a hook, and doubled its rows](dbt-empty-ran-half-a-hook.md)
+- [A run with `--empty` left a stage filled](dbt-empty-left-a-stage-filled.md)
 - [`dbt run --sample` replaced a model's rows by their sample](dbt-sample-replaced-rows.md)
+- [A retry spared a half built sample, and succeeded](a-retry-spared-half-a-sample.md)
 - [`sync_all_columns` rounded the stored rows](a-change-of-type-rounded-old-rows.md)
 - [A batch's bounds had no zone](a-batchs-bounds-had-no-zone.md)
 - [A batch's bounds were text](a-batchs-bounds-were-text.md)
@@ -977,6 +980,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [A retry read a stage that it had emptied](a-retry-read-an-emptied-stage.md)
 - [A retry read another model's stage](a-retry-read-another-models-stage.md)
 - [A retry read what `on-run-end` had cleared](a-retry-read-what-on-run-end-had-cleared.md)
+- [A quote hid a cleared input from a retry's check](a-quote-hid-a-retrys-input.md)
 - [A retry refused harmless hooks, and its advice doubled rows](a-retry-refused-harmless-hooks.md)
 - [A retry repeated what it did not recognize](a-retry-repeated-what-it-did-not-recognize.md)
 - [A retry took a source for its model](a-retry-took-a-source-for-its-model.md)

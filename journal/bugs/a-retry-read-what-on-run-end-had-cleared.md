@@ -16,4 +16,6 @@ A drop or a rename leaves no history, so `on-run-end` passes those names on in t
 
 **What is left.** Plain files that `on-run-end` overwrites have no history, and are not checked.
 
+**It caused** another bug: [a quote hid a cleared input from a retry's check](a-quote-hid-a-retrys-input.md).
+
 **Tests.** `test_no_statement_of_a_retry_reads_what_on_run_end_has_cleared`, `test_a_retry_reads_a_cleared_table_that_a_node_has_made_anew`.

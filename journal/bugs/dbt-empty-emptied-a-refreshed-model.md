@@ -8,4 +8,6 @@
 
 **Fix.** Under those flags, only the command's `--full-refresh` replaces an incremental model's table.
 
+**It caused** another bug: [a run with `--empty` failed on a renamed column of a refreshed model](dbt-empty-refused-a-renamed-column.md).
+
 **Tests.** `test_a_model_that_is_always_refreshed_is_spared_unless_the_command_asks_for_that`.

@@ -12,4 +12,6 @@
 
 **Cost.** Under those flags a model that has a table fails if it reads a stage that its pre-hook makes and its post-hook drops.
 
+**It caused** another bug: [a run with `--empty` left a stage filled](dbt-empty-left-a-stage-filled.md).
+
 **Tests.** `test_no_hook_of_a_model_whose_rows_are_spared_runs_by_half`, `test_the_hooks_of_a_first_build_run_under_empty`.

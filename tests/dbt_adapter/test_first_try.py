@@ -46,7 +46,8 @@ def test_a_retry_does_not_double_the_stamped_rows_of_on_run_start(cluster, sourc
     sql(cluster, "create table runs (run text, is_over boolean)", "create table one as select 1 as n")
     hooks = [f"delete from runs where run = {STAMP}"] * ("delete" in source)
     hooks += [f"insert into runs select {STAMP}, false" + " from one" * (source != "values")]
-    project = Project(cluster, settings={"on-run-start": hooks, "on-run-end": "update runs set is_over = true"})
+    end = [f"create or replace table found as select 1 from runs where run = {STAMP}", "update runs set is_over = true"]
+    project = Project(cluster, settings={"on-run-start": hooks, "on-run-end": end})
     project.model("m", "from gate", materialized="table")
     assert "no table named gate" in project.dbt("run").stdout
     sql(cluster, GATE)
@@ -54,7 +55,7 @@ def test_a_retry_does_not_double_the_stamped_rows_of_on_run_start(cluster, sourc
         assert "already has the rows that an earlier try inserted" in project.dbt("retry").stdout
     else:
         project.ok("retry")
-        assert sql(cluster, "from shop.m") == ["1"]
+        assert sql(cluster, "from shop.m") == sql(cluster, "from found") == ["1"]
     assert sql(cluster, "select count(*) from runs") == ["1"]
 
 

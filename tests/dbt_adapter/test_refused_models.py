@@ -177,7 +177,8 @@ def test_a_main_that_overwrites_with_no_rows_does_not_leave_a_failed_model_empty
 
 TIDY_STEPS = {
     "staged": """{% do run_query('create or replace table stage as ' ~ sql) %}
-        {% call statement('main') %}insert overwrite {{ this }} from stage; drop table stage{% endcall %}""",
+        {% call statement('main') %}insert overwrite {{ this }} from stage; drop table stage{% endcall %}
+        {% do run_hooks(post_hooks) %}""",
     "pruned": """{% call statement('main') %}insert into {{ this }} {{ sql }}{% endcall %}
         {% do run_hooks(post_hooks) %}""",
 }
@@ -190,6 +191,9 @@ def test_an_own_materialization_may_drop_its_stage_and_prune_in_a_post_hook(tmp_
         for name, steps in TIDY_STEPS.items():
             macro = f"{{% materialization {name}, default %}}{steps}{end}{{% endmaterialization %}}"
             project.write(f"macros/{name}.sql", macro)
-            project.model(name, "select 2 as id", materialized=name, post_hook="delete from {{ this }} where id < 2")
+            # The hook spares the old row of `staged`, which only its overwrite removes.
+            hook = "delete from {{ this }} where id " + ("= 3" if name == "staged" else "<> 2")
+            project.model(name, "select unnest([2, 3]) as id", materialized=name, post_hook=hook)
         project.ok("run")
         assert sql(cluster, "from shop.staged union all from shop.pruned") == ["2", "2"]
+        assert sql(cluster, "select count(*) from information_schema.tables where table_name = 'stage'") == ["0"]

@@ -5,7 +5,8 @@ import shutil
 
 import pytest
 from harness.command_line import folder_of
-from harness.dbt import DAYS, EVENTS, MICROBATCH, Project, at_own_risk
+from harness.dbt import DAYS, EVENTS, LATE, MICROBATCH, Project, at_own_risk, close_gate, open_gate
+from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 SYNCED = {"materialized": "incremental", "on_schema_change": "sync_all_columns"}
@@ -154,3 +155,59 @@ def test_a_model_that_is_always_refreshed_is_spared_unless_the_command_asks_for_
     assert sql(project.cluster, "select count(*) from shop.m") == ["4"]
     project.ok("run", "--select", "m", flag, "--full-refresh")
     assert sql(project.cluster, "select count(*) from shop.m") == ["0" if flag == "--empty" else "2"]
+
+
+@pytest.mark.parametrize("flag", ["--empty", sample(1, 4)])
+def test_a_retry_does_not_pass_a_half_made_first_build_for_a_spared_one(project, flag):
+    close_gate(project.cluster)
+    sql(project.cluster, "create table log (id bigint)")
+    project.model("events", EVENTS, event_time="seen", materialized="table")
+    hook = f"insert into log select 1 where {LATE}"
+    project.model("hooked", "select 1 as id", materialized="incremental", post_hook=hook)
+    late = f"{{{{ {LATE!r} if model.batch and model.batch.id == '20270102' else 'true' }}}}"
+    project.model("batched", f"from {{{{ ref('events') }}}} where {late}", event_time="seen", **MICROBATCH)
+    command = ["run", flag, *(DAYS if flag == "--empty" else [])]
+    assert "the input is late" in project.dbt(*command).stdout
+    open_gate(project.cluster)
+    retry = project.dbt("retry")
+    assert retry.returncode
+    for name in ["hooked"] if flag == "--empty" else ["hooked", "batched"]:
+        assert f'whether the failed run has made "reweave"."shop"."{name}"' in retry.stdout, retry.stdout
+    sql(project.cluster, "drop table shop.hooked", "drop table shop.batched")
+    project.ok(*command)
+    assert sql(project.cluster, "from log") == ["1"]
+    assert sql(project.cluster, "select count(*) from shop.batched") == ["0" if flag == "--empty" else "3"]
+
+
+FILL = "insert into stage values (1)"
+CLEARING = {"materialized": "incremental", "post_hook": "delete from stage"}
+
+
+@pytest.mark.parametrize("flags", [["--empty"], [sample(1, 3)], ["--empty", "--full-refresh"]])
+def test_the_text_of_a_spared_model_fills_no_stage_that_its_hook_would_clear(project, flags):
+    sql(project.cluster, "create table stage (id bigint)")
+    project.model("m", f"{{% do run_query('{FILL}') %}} from stage", full_refresh=False, **CLEARING)
+    for it in [], flags, []:
+        project.ok("run", *it)
+    assert sql(project.cluster, "select count(*) from shop.m") == ["2"]
+
+
+@open_bug("wrong", "the stage was loaded twice")
+def test_a_stage_that_on_run_start_fills_is_not_doubled_by_a_run_with_empty(tmp_path):
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create table stage (id bigint)")
+        project = Project(cluster, settings={"on-run-start": FILL})
+        project.model("m", "from stage", **CLEARING)
+        for flags in [], ["--empty"], []:
+            project.ok("run", *flags)
+        assert sql(cluster, "select count(*) from shop.m") == ["2"], "the stage was loaded twice"
+
+
+def test_a_model_that_is_always_refreshed_may_change_its_columns_under_empty(project):
+    always = {"materialized": "incremental", "full_refresh": True}
+    project.model("m", "select 1 as id, 2 as old, 3 as tags", **always)
+    project.ok("run")
+    project.model("m", "select 1 as id, 2 as renamed, [3] as tags", **always)
+    project.model("next", "select renamed from {{ ref('m') }}", materialized="table")
+    project.ok("run", "--empty")
+    assert sql(project.cluster, "select id, old, tags from shop.m") == ["1,2,3"]

@@ -109,6 +109,9 @@ def test_no_statement_of_a_retry_reads_what_on_run_end_has_cleared(tmp_path, end
         refused = {
             "by_view": (f"from {{{{ source('public', 'sorted') }}}} where {LATE}", {}),
             "by_name": (f"from INBOX where {LATE}", {}),
+            "aliased": (f'from "reweave"."public"."inbox" "i" where {LATE}', {}),
+            "escaped": (f"select E'it\\'s' as note from inbox where {LATE}", {}),
+            "dollars": (f"select $$it's$$ as note from inbox where {LATE}", {}),
             "declared": (f"from mine where {LATE}", {"pre_hook": "create temporary view mine as from opened"}),
             "hooked": ("select 1 as n", {"post_hook": [late, "insert into log from inbox"]}),
             "counted": (f"select {count} as n where {LATE}", {}),

@@ -27,8 +27,9 @@
   {% else %}
     {% set query = reweave_under_contract(sql) %}
     {% set on_schema_change = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
-    {# A model may take its columns from its input's values, as a pivot does. #}
-    {% set on_schema_change = 'append_new_columns' if build.spares_rows and on_schema_change == 'sync_all_columns' else on_schema_change %}
+    {# A spared model loses no column, since it may take them from its input's values, as a pivot does. #}
+    {% set follows_query = on_schema_change == 'sync_all_columns' or should_full_refresh() %}
+    {% set on_schema_change = 'append_new_columns' if build.spares_rows and follows_query else on_schema_change %}
     {% set of_columns = 'columns ' ~ build.job_id %}
     {% set reads_synced_table = on_schema_change == 'sync_all_columns' and adapter.may_read(query, relation) %}
     {% do adapter.check_unchanged_by(of_columns) if reads_synced_table and not is_custom %}
@@ -73,7 +74,7 @@
     {% do adapter.begin_phase(phase, text=basis) %}
     {% if build.spares_rows %}
       {% set strategy_sql = get_incremental_append_sql %}
-      {% set rows = adapter.subquery('from ' ~ (relation if is_custom else rows) ~ ' limit 0') %}
+      {% set rows = adapter.subquery('from ' ~ (relation if is_custom or should_full_refresh() else rows) ~ ' limit 0') %}
     {% endif %}
     {% call statement('main') %}
       {{ strategy_sql({
