@@ -9,7 +9,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, JoinType, LogicalPlan, Operator
 use crate::plans::size_of;
 
 /// Each of these gives one of the values of its first argument.
-const PICKING_CALLS: &str = "any_value arg_max arg_min first_value lag last_value lead max max_by min min_by nth_value";
+const PICKING_CALLS: &str = "any_value arg_max arg_min first_value last_value max max_by min min_by nth_value";
 /// A test that would grow by more parts at one operator is given up, or a chain of projections would make it grow exponentially.
 const MAX_GROWTH: usize = 256;
 

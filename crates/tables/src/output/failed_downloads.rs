@@ -121,27 +121,29 @@ impl Destination {
 
     fn judge_folders(&mut self, folders: &InputFolders, later: &[PhysicalExprRef], has_no_file: bool) {
         let (table, input) = (folders.table, &folders.table.layout.location);
-        let has_no_file = has_no_file || folders.left_of(&table.beside.folders).is_empty();
+        let mut read = folders.left_of(&table.beside.folders);
+        let has_no_file = has_no_file || read.is_empty();
         if has_no_file && !folders.have_receipt() {
             return self.doubts.complain(format!("{input}: the partitions that the query reads have no file"), None);
         }
+        read.extend(folders.left_of(&table.beside.receipts));
         let under = |filter| InputFolders { table, predicate: Some(filter), columns: folders.columns.clone() };
-        let missing = folders.predicate.into_iter().chain(later).flat_map(|it| under(it).missing()).collect_vec();
+        let missing = folders.predicate.into_iter().chain(later).flat_map(|it| under(it).missing(&read)).collect_vec();
         // A location such as `day={1,3}/` has no folders below it, and yet lacks a day.
         if missing.is_empty() && folders.are_all_listed(&self.partition_by) {
             return;
         }
         // If the output has the same partitions, the commit sees whether the missing one had rows.
-        let is_kept = |name: &&str| self.partition_by.iter().any(|it| is_same_name(it, name));
-        if let Some(Missing { name, .. }) = missing.iter().flatten().find(|it| !it.columns.iter().all(is_kept)) {
+        let is_kept = |(name, _): &(&str, _)| self.partition_by.iter().any(|it| is_same_name(it, name));
+        let missing = missing.into_iter().flatten().collect_vec();
+        if let Some(Missing { name, .. }) = missing.iter().find(|it| !it.columns.iter().all(is_kept)) {
             return self.doubts.complain(format!("{input}: the query reads {name}, which has no file"), None);
         }
-        let lacks_listed = missing.iter().any(Option::is_some);
         let empties = self.options.mode == Mode::Overwrite
             || matches!(self.work(), Some(Work::Edit(clauses)) if clauses.contains(&Clause::Delete));
         let is_declared_empty = has_no_file && self.partition_by.iter().all(|name| !folders.have_column(name));
-        if lacks_listed || empties && !is_declared_empty {
-            self.doubts.partitions.push(self.present_partitions(input, folders, lacks_listed));
+        if !missing.is_empty() || empties && !is_declared_empty {
+            self.doubts.partitions.push(self.present_partitions(input, folders, &missing));
         }
     }
 

@@ -53,9 +53,10 @@ impl<'a> InputFolders<'a> {
     }
 
     /// Those of the files that the filters leave. A column that their folders lack is NULL.
-    pub fn left_of(&self, files: &'a [Listed]) -> Vec<&'a Listed> {
-        let verdicts = self.verdicts(&self.columns, files.iter().map(|it| self.values_of(it, &self.columns)));
-        files.iter().zip(verdicts).filter_map(|(file, is_left)| is_left.then_some(file)).collect()
+    pub fn left_of(&self, files: impl IntoIterator<Item = &'a Listed> + Clone) -> Vec<&'a Listed> {
+        let values = files.clone().into_iter().map(|it| self.values_of(it, &self.columns));
+        let verdicts = self.verdicts(&self.columns, values);
+        files.into_iter().zip(verdicts).filter_map(|(file, is_left)| is_left.then_some(file)).collect()
     }
 
     /// Whether the filters leave a `_SUCCESS`. One in a partition's folder counts only if they pick folders by all of its columns.
@@ -115,6 +116,6 @@ pub(super) fn partition_name(fields: &[&Field], values: &[Option<String>]) -> St
     fields.iter().zip(values).map(name).join("/")
 }
 
-fn spelled(value: &Option<String>, field: &Field) -> Option<String> {
+pub(super) fn spelled(value: &Option<String>, field: &Field) -> Option<String> {
     array_value_to_string(&partitions::parse([value], field.data_type()).ok()?, 0).ok()
 }

@@ -1,138 +1,211 @@
-//! The folders that a filter lists. It does so by comparing a value with constants, as `day IN (3, 4)` and `day::TEXT = '3'` do,
-//! if only the names of folders make that value. Each constant that the filter may let pass must be the value of some folder.
+//! The folders that a filter lists. It does so by comparing one of their columns, perhaps cast, with constants, as `day IN (3, 4)`
+//! and `day::TEXT = '3'` do. Each constant that the filter may let pass must be the value of some folder.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Schema};
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
 use arrow::util::display::array_value_to_string;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, InListExpr, Literal};
+use datafusion::logical_expr::{Operator, col};
+use datafusion::physical_expr::expressions::{
+    BinaryExpr, CaseExpr, CastExpr, Column, InListExpr, Literal, TryCastExpr,
+};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExprRef, ScalarFunctionExpr};
-use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::scalar::ScalarValue;
 use itertools::Itertools;
 
 use super::input_folders::InputFolders;
+use crate::listing::Listed;
 use crate::partitions;
 
 /// Lists that together name more folders than this count as naming none.
 const MAX_LISTED_FOLDERS: usize = 100_000;
 
-/// A listed folder that has neither a file nor a `_SUCCESS`.
+/// Listed folders that have neither a file nor a `_SUCCESS`.
 pub(super) struct Missing<'a> {
+    /// That of the first.
     pub name: String,
-    pub columns: Vec<&'a str>,
+    /// Each one's name, and the type of its constants.
+    pub columns: Vec<(&'a str, DataType)>,
+    /// The constants of each folder.
+    pub folders: Vec<Vec<String>>,
 }
 
 struct List {
     value: PhysicalExprRef,
-    /// Those of the table that make the value.
-    columns: Vec<usize>,
+    column: usize,
     constants: Vec<ScalarValue>,
+    /// Whether no row passes with another value, as one may beside an `OR`.
+    is_binding: bool,
+}
+
+impl List {
+    fn is_cast(&self) -> bool {
+        self.value.downcast_ref::<Column>().is_none()
+    }
 }
 
 impl<'a> InputFolders<'a> {
-    /// One for each combination of lists that lacks any, and `None` for each that is too large to be checked.
-    pub fn missing(&self) -> Vec<Option<Missing<'a>>> {
-        let lists = self.lists();
-        // Two values of one column, such as a day and its cast, depend on each other. So they are never combined.
-        let led_by = |first: usize| {
-            let mut taken = HashSet::new();
-            let is_apart = |&at: &usize| lists[at].columns.iter().all(|it| taken.insert(it));
-            [first].into_iter().chain(0..lists.len()).filter(is_apart).sorted().collect_vec()
-        };
-        let check = |chosen: Vec<usize>| {
-            let chosen = chosen.iter().map(|&at| &lists[at]).collect_vec();
-            let Some(wanted) = self.wanted_by(&chosen) else { return Some(None) };
-            self.first_missing(&chosen, wanted).map(Some)
-        };
-        (0..lists.len()).map(led_by).unique().filter_map(check).collect()
-    }
-
-    fn lists(&self) -> Vec<List> {
-        let (mut lists, mut parts) = (Vec::new(), Vec::from_iter(self.predicate));
-        let is_condition = |part: &PhysicalExprRef| is_condition(part, &self.table.schema);
-        while let Some(part) = parts.pop() {
-            match constants_in(part) {
-                Some((value, constants)) if !is_condition(value) => self.add_list(value, constants, &mut lists),
-                _ if is_condition(part) => parts.extend(part.children().into_iter().rev()),
-                _ => {}
-            }
-        }
+    /// One for each list or combination of lists that lacks any, and `None` for each that is too large to be checked.
+    /// The filter rules out all folders but those that are `read`.
+    pub fn missing(&self, read: &[&'a Listed]) -> Vec<Option<Missing<'a>>> {
+        let mut lists = self.predicate.map(|it| self.lists_in(it)).unwrap_or_default();
         for list in &mut lists {
             list.constants = list.constants.drain(..).filter(|it| !it.is_null()).unique().collect();
         }
-        lists.retain(|it| !it.constants.is_empty());
-        lists.sort_by_key(|it| it.columns[0]);
-        lists
+        let settled = lists.iter().filter(|it| it.is_binding && !it.is_cast()).map(|it| it.column).collect_vec();
+        lists.retain(|it| !(it.constants.is_empty() || it.is_cast() && settled.contains(&it.column)));
+        if lists.is_empty() {
+            return Vec::new();
+        }
+        lists.sort_by_key(|it| it.column);
+        let left = self.left_of(read.iter().copied());
+        let check = |chosen: Vec<usize>| {
+            let chosen = chosen.iter().map(|&at| &lists[at]).collect_vec();
+            let Some(wanted) = self.wanted_by(&chosen) else { return Some(None) };
+            self.missing_of(&chosen, wanted, &left).map(Some)
+        };
+        // In a combination with a list that does not bind, the filter might hold for no value of another.
+        let binding = lists.iter().positions(|it| it.is_binding).unique_by(|&at| lists[at].column).collect_vec();
+        let plain = binding.iter().copied().filter(|&at| !lists[at].is_cast()).collect_vec();
+        let choices = [plain, binding].into_iter().chain((0..lists.len()).map(|at| vec![at]));
+        choices.filter(|it| !it.is_empty()).unique().filter_map(check).collect()
     }
 
-    fn add_list(&self, value: &PhysicalExprRef, constants: Vec<ScalarValue>, lists: &mut Vec<List>) {
-        let columns = collect_columns(value).iter().map(Column::index).sorted().dedup().collect_vec();
-        let uncast = value.downcast_ref::<CastExpr>().map_or(value, CastExpr::expr);
-        if let Some(same) = lists.iter_mut().find(|it| *it.value == **value) {
-            same.constants.extend(constants);
-        } else if !columns.is_empty() && columns.iter().all(|it| self.columns.contains(it)) && !is_volatile(value) {
-            lists.push(List { value: value.clone(), columns, constants });
-        } else if let Some(row) = uncast.downcast_ref::<ScalarFunctionExpr>().filter(|it| it.name() == "struct") {
-            // As in `(day, id) IN (...)`.
-            for (at, field) in row.args().iter().enumerate() {
-                let field_of = |constant: &ScalarValue| {
-                    let ScalarValue::Struct(row) = constant else { return None };
-                    let constant = ScalarValue::try_from_array(row.columns().get(at)?, 0).ok()?;
-                    constant.cast_to(&field.data_type(&self.table.schema).ok()?).ok()
-                };
-                self.add_list(field, constants.iter().filter_map(field_of).collect(), lists);
+    /// Only a comparison that helps a row to pass is a list. One under a `NOT`, say, excludes folders.
+    fn lists_in(&self, test: &PhysicalExprRef) -> Vec<List> {
+        if let Some(both) = test.downcast_ref::<BinaryExpr>() {
+            match both.op() {
+                Operator::And => return joined(self.lists_in(both.left()), self.lists_in(both.right()), true),
+                Operator::Or => return joined(self.lists_in(both.left()), self.lists_in(both.right()), false),
+                Operator::IsNotDistinctFrom if is_true(both.right()) => return self.lists_in(both.left()),
+                _ => {}
             }
         }
+        if let Some(case) = test.downcast_ref::<CaseExpr>() {
+            let branches = case.when_then_expr().iter().map(|(when, then)| if is_true(then) { when } else { then });
+            return branches.chain(case.else_expr()).fold(Vec::new(), |all, it| joined(all, self.lists_in(it), false));
+        }
+        constants_in(test).map(|(value, constants)| self.lists_of(value, constants)).unwrap_or_default()
+    }
+
+    fn lists_of(&self, value: &PhysicalExprRef, constants: Vec<ScalarValue>) -> Vec<List> {
+        if let Some(column) =
+            column_of(value).filter(|it| self.columns.contains(it) && collect_columns(value).len() == 1)
+        {
+            return vec![List { value: value.clone(), column, constants, is_binding: true }];
+        }
+        // As in `(day, id) IN (...)`.
+        let uncast = value.downcast_ref::<CastExpr>().map_or(value, CastExpr::expr);
+        let row = uncast.downcast_ref::<ScalarFunctionExpr>().filter(|it| it.name() == "struct");
+        let mut lists = Vec::new();
+        for (at, field) in row.iter().flat_map(|it| it.args()).enumerate() {
+            let field_of = |constant: &ScalarValue| {
+                let ScalarValue::Struct(row) = constant else { return None };
+                let constant = ScalarValue::try_from_array(row.columns().get(at)?, 0).ok()?;
+                constant.cast_to(&field.data_type(&self.table.schema).ok()?).ok()
+            };
+            lists = joined(lists, self.lists_of(field, constants.iter().filter_map(field_of).collect()), true);
+        }
+        lists
     }
 
     /// The combinations of the lists' constants for which the filters may hold, as text.
     fn wanted_by(&self, lists: &[&List]) -> Option<Vec<Vec<String>>> {
         let all = lists.iter().map(|it| &it.constants).multi_cartesian_product().take(MAX_LISTED_FOLDERS + 1);
         let all = Some(all.collect_vec()).filter(|it| it.len() <= MAX_LISTED_FOLDERS)?;
-        let column = |at: usize| Some(("", ScalarValue::iter_to_array(all.iter().map(|it| it[at].clone())).ok()?));
-        let batch = RecordBatch::try_from_iter((0..lists.len()).map(column).collect::<Option<Vec<_>>>()?).ok()?;
+        let constants = |at: usize| ScalarValue::iter_to_array(all.iter().map(|it| it[at].clone())).ok();
+        let mut arrays = (0..lists.len()).map(constants).collect::<Option<Vec<_>>>()?;
+        // A cast's constant tells which date or integer the column has, but not how a text is spelled.
+        let mut uncast = Vec::new();
+        for (at, list) in lists.iter().enumerate() {
+            let own = self.field(list.column).data_type();
+            if let Some(values) = cast(&arrays[at], own).ok().filter(|_| own.is_integer() || *own == DataType::Date32) {
+                uncast.push(list.column);
+                arrays.push(values);
+            }
+        }
+        let known = Vec::from_iter(0..arrays.len());
+        let batch = RecordBatch::try_from_iter(arrays.into_iter().map(|it| ("", it))).ok()?;
         let over_batch = self.predicate?.clone().transform_down(|part| {
-            let unknown = part.downcast_ref::<Column>().map(|_| lists.len());
-            Ok(match lists.iter().position(|it| *it.value == *part).or(unknown) {
+            let place = |it: &Column| uncast.iter().position(|&at| at == it.index()).unwrap_or(uncast.len());
+            let column = part.downcast_ref::<Column>().map(|it| lists.len() + place(it));
+            Ok(match lists.iter().position(|it| *it.value == *part).or(column) {
                 Some(at) => Transformed::new(Arc::new(Column::new("", at)) as _, true, TreeNodeRecursion::Jump),
                 None => Transformed::no(part),
             })
         });
-        let may_hold = partitions::may_hold(&over_batch.ok()?.data, &batch, &Vec::from_iter(0..lists.len()));
-        let texts = |row| batch.columns().iter().map(|it| array_value_to_string(it, row).ok()).collect();
+        let may_hold = partitions::may_hold(&over_batch.ok()?.data, &batch, &known);
+        let texts = |row| batch.columns()[..lists.len()].iter().map(|it| array_value_to_string(it, row).ok()).collect();
         may_hold.set_indices().map(texts).collect()
     }
 
-    fn first_missing(&self, lists: &[&List], wanted: Vec<Vec<String>>) -> Option<Missing<'a>> {
-        let columns = lists.iter().flat_map(|it| it.columns.clone()).collect_vec();
-        let folders = self.counting(&columns).into_iter().map(|it| self.values_of(it, &columns)).unique().collect_vec();
+    fn missing_of(&self, lists: &[&List], mut wanted: Vec<Vec<String>>, left: &[&'a Listed]) -> Option<Missing<'a>> {
+        let columns = lists.iter().map(|it| it.column).collect_vec();
         // Each is computed alone, since a cast may fail for a folder that the query never reads.
         let values_in = |folder| -> Option<Vec<String>> {
             let row = partitions::as_rows(&self.table.schema, &columns, &[folder])?;
             let text = |it: &&List| array_value_to_string(&it.value.evaluate(&row).ok()?.into_array(1).ok()?, 0).ok();
             lists.iter().map(text).collect()
         };
-        let present: HashSet<_> = folders.into_iter().filter_map(values_in).collect();
-        let missing = wanted.into_iter().filter(|it| !present.contains(it)).min()?;
-        let names_of = |columns: &[usize]| columns.iter().map(|&at| self.field(at).name().as_str()).collect_vec();
-        let name = |(list, text): (&&List, String)| match list.value.downcast_ref::<Column>() {
-            Some(column) => format!("{}={text}", column.name()),
-            None => format!("a {} that gives {text}", names_of(&list.columns).join("/")),
+        let values_among = |folders: &[&Listed]| -> HashSet<_> {
+            folders.iter().map(|it| self.values_of(it, &columns)).unique().filter_map(values_in).collect()
         };
-        Some(Missing { name: lists.iter().zip(missing).map(name).join("/"), columns: names_of(&columns) })
+        let present = values_among(left);
+        wanted.retain(|it| !present.contains(it));
+        // The filter may rule out a folder by its own spelling, although it lists its cast.
+        if !wanted.is_empty() && lists.iter().any(|it| it.is_cast()) {
+            let present = values_among(&self.counting(&columns));
+            wanted.retain(|it| !present.contains(it));
+        }
+        let name_of = |list: &List| self.field(list.column).name().as_str();
+        let name = lists.iter().zip(wanted.iter().min()?).map(|(it, text)| format!("{}={text}", name_of(it))).join("/");
+        let columns = lists.iter().map(|it| (name_of(it), it.constants[0].data_type())).collect();
+        Some(Missing { name, columns, folders: wanted })
     }
 }
 
-fn is_condition(part: &PhysicalExprRef, schema: &Schema) -> bool {
-    // The type of a long chain would take a walk through all of it at each link.
-    part.downcast_ref::<BinaryExpr>().is_some_and(|it| matches!(it.op(), Operator::And | Operator::Or))
-        || !part.children().is_empty() && part.data_type(schema).is_ok_and(|it| it == DataType::Boolean)
+/// The lists of two tests, of which either `both` must hold, or one.
+fn joined(mut lists: Vec<List>, others: Vec<List>, both: bool) -> Vec<List> {
+    for list in &mut lists {
+        list.is_binding &= both || others.iter().any(|it| it.is_binding && *it.value == *list.value);
+    }
+    for other in others {
+        match lists.iter_mut().find(|it| *it.value == *other.value) {
+            Some(same) => {
+                same.is_binding |= both && other.is_binding;
+                same.constants.extend(other.constants);
+            }
+            None => lists.push(List { is_binding: both && other.is_binding, ..other }),
+        }
+    }
+    lists
+}
+
+/// The column that the value is, if perhaps cast.
+fn column_of(value: &PhysicalExprRef) -> Option<usize> {
+    // The key of a full join is a choice between the two sides' keys.
+    if let Some(case) = value.downcast_ref::<CaseExpr>() {
+        let column = column_of(case.else_expr()?)?;
+        return case.when_then_expr().iter().all(|(_, then)| column_of(then) == Some(column)).then_some(column);
+    }
+    // The calls that rewrites put around a value, as to prepare or to make a cast, take its name.
+    let is_wrapper = |call: &ScalarFunctionExpr| {
+        !call.args().is_empty() && call.fun().schema_name(&vec![col("a"); call.args().len()]).is_ok_and(|it| it == "a")
+    };
+    let is_cast = value.downcast_ref::<CastExpr>().is_some() || value.downcast_ref::<TryCastExpr>().is_some();
+    if is_cast || value.downcast_ref::<ScalarFunctionExpr>().is_some_and(is_wrapper) {
+        return column_of(value.children()[0]);
+    }
+    value.downcast_ref::<Column>().map(Column::index)
+}
+
+fn is_true(part: &PhysicalExprRef) -> bool {
+    part.downcast_ref::<Literal>().is_some_and(|it| *it.value() == ScalarValue::Boolean(Some(true)))
 }
 
 /// The value and the constants of a test for equality.

@@ -2,7 +2,7 @@
 //!
 //! A write that reads `key=value` folders may not empty a stored partition, unless the input has a file or a `_SUCCESS` in that
 //! partition's folder. An output without partitions counts as one, which no folder names. If a folder that the query lists is
-//! missing, the write may empty no partition at all, and change only those that have a folder.
+//! missing, the write may empty no partition at all, nor change that folder's.
 //!
 //! Which folders the input has is noted as the job is prepared. Which partitions are left empty shows only at the commit.
 
@@ -12,7 +12,8 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use super::input_folders::{InputFolders, Values, partition_name};
+use super::input_folders::{InputFolders, Values, partition_name, spelled};
+use super::listed_folders::Missing;
 use super::{Destination, WrittenFile};
 use crate::delta::LiveFile;
 use crate::text::REMEDY;
@@ -26,8 +27,16 @@ pub(super) struct PresentPartitions {
     columns: Vec<usize>,
     /// The hash of each one's [name](partition_name).
     hashes: BTreeSet<u64>,
-    /// It then vouches for no emptied partition, since the query may store the missing rows under other values.
-    lacks_listed: bool,
+    /// Listed folders that it lacks. It then vouches for no emptied partition, since the query may store their rows under other values.
+    #[serde(default)]
+    missing: Vec<MissingPartitions>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct MissingPartitions {
+    /// As above. A column in which the output spells its values in another way is left out, so that any value matches.
+    columns: Vec<usize>,
+    hashes: BTreeSet<u64>,
 }
 
 impl Destination {
@@ -35,12 +44,26 @@ impl Destination {
         &self,
         input: &str,
         folders: &InputFolders,
-        lacks_listed: bool,
+        missing: &[Missing],
     ) -> PresentPartitions {
         let columns = self.partition_by.iter().positions(|name| folders.have_column(name)).collect_vec();
         let names = columns.iter().map(|&at| self.partition_by[at].as_str()).collect_vec();
         let hashes = folders.present(&names).iter().map(|it| hash(&self.partition_name(&columns, it))).collect();
-        PresentPartitions { input: input.into(), columns, hashes, lacks_listed }
+        let missing = missing.iter().map(|it| self.missing_partitions(it)).collect();
+        PresentPartitions { input: input.into(), columns, hashes, missing }
+    }
+
+    fn missing_partitions(&self, missing: &Missing) -> MissingPartitions {
+        let places = missing.columns.iter().enumerate().filter_map(|(list, (name, listed_as))| {
+            let at = self.partition_by.iter().position(|it| is_same_name(it, name))?;
+            let field = self.schema.field_with_name(&self.partition_by[at]).ok()?;
+            let fits = missing.folders.iter().all(|it| spelled(&Some(it[list].clone()), field).is_some());
+            (fits && (listed_as.is_string() || !field.data_type().is_string())).then_some((list, at))
+        });
+        let (lists, columns): (Vec<_>, Vec<_>) = places.unzip();
+        let values = missing.folders.iter().map(|it| lists.iter().map(|&list| Some(it[list].clone())).collect_vec());
+        let hashes = values.map(|it| hash(&self.partition_name(&columns, &it))).collect();
+        MissingPartitions { columns, hashes }
     }
 
     pub(super) fn refuse_erased_partitions(
@@ -66,12 +89,16 @@ impl Destination {
         let touched: BTreeSet<_> = removed.iter().map(of_stored).collect();
         for changed in &touched {
             let is_emptied = !left.contains(&name(changed, &columns));
-            for input in self.doubts.partitions.iter().filter(|it| is_emptied || it.lacks_listed) {
+            let is_among = |missing: &MissingPartitions| {
+                missing.columns.iter().any(|at| !columns.contains(at))
+                    || missing.hashes.contains(&hash(&name(changed, &missing.columns)))
+            };
+            for input in self.doubts.partitions.iter().filter(|it| is_emptied || it.missing.iter().any(is_among)) {
                 if input.columns.is_empty() || input.columns.iter().any(|at| !columns.contains(at)) {
                     return Err(input.refusal_to_empty(&name(changed, &columns)));
                 }
                 let folder = name(changed, &input.columns);
-                if !input.hashes.contains(&hash(&folder)) || is_emptied && input.lacks_listed {
+                if !input.hashes.contains(&hash(&folder)) || is_emptied && !input.missing.is_empty() {
                     let verb = if is_emptied { "empty" } else { "change" };
                     return Err(format!(
                         "the job would {verb} {folder}, for which {} has no file, {REMEDY}",
