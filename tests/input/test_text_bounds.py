@@ -121,36 +121,88 @@ def test_only_a_cast_that_the_script_writes_lets_an_edit_go_by_the_alphabet(tmp_
     do(tmp_path, cast)
 
 
+BY_SUBQUERY = "DELETE FROM t WHERE EXISTS (SELECT 1 FROM t b WHERE b.k = t.k AND b.v > t.v)"
+BY_JOIN = "MERGE INTO t USING t b ON b.k = t.k AND b.v > t.v WHEN MATCHED THEN DELETE"
+
+
 @pytest.mark.parametrize(
-    "first, last",
+    "first, last, edits",
     [
-        ("5db60c98", "9649dec6"),
-        ("+44102947", "+4495028"),
-        ("10", "9"),
-        ("2027-01-04T09:00:00Z", "2027-01-05T08:00:00Z"),
+        ("5db60c98", "a649dec6", [BY_SUBQUERY, BY_JOIN]),
+        ("09:30:00", "10:00:00", [BY_SUBQUERY, BY_JOIN]),
+        ("2027-01-04T09:00:00Z", "2027-01-05T08:00:00Z", [BY_SUBQUERY, BY_JOIN]),
+        ("2027-01-04T09:00:00.000+0000", "2027-01-05T08:00:00.000+0000", [BY_SUBQUERY, BY_JOIN]),
+        ("2027-01-04 09:00:00 UTC", "2027-01-05 08:00:00 UTC", [BY_SUBQUERY, BY_JOIN]),
+        ("2027-01-04T09:00:00+01:00", "2027-01-05T08:00:00+01:00", [BY_JOIN]),
+        ("10", "9", [BY_JOIN]),
     ],
 )
-def test_an_edit_keeps_the_last_of_ids_or_of_iso_times(tmp_path, first, last):
-    for edit in (
-        "DELETE FROM t WHERE EXISTS (SELECT 1 FROM t b WHERE b.k = t.k AND b.v > t.v)",
-        "MERGE INTO t USING t b ON b.k = t.k AND b.v > t.v WHEN MATCHED THEN DELETE",
-    ):
+def test_an_edit_keeps_the_last_of_ids_or_of_iso_times(tmp_path, first, last, edits):
+    for edit in edits:
         table_of(tmp_path, first, last)
         assert do(tmp_path, edit, "SELECT v FROM t") == [last]
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ("20270101", "2027-06-01"),
+        ("1798761600", "2027-06-01"),
+        ("03FEB2028", "2027-06-01"),
+        ("09:30", "09:30:00"),
+        ("2027-10-31T02:30:00+02:00", "2027-10-31T02:10:00+01:00"),
+    ],
+)
+def test_a_subquery_of_an_edit_does_not_order_two_spellings_by_the_alphabet(tmp_path, values):
+    table_of(tmp_path, *values)
+    assert is_refused_whole(tmp_path, BY_SUBQUERY)
+    for own in 0, 1:
+        edit = f"DELETE FROM t WHERE id = {own} AND v < ANY (SELECT v FROM t WHERE id <> {own})"
+        assert is_refused_whole(tmp_path, edit)
+
+
+@pytest.mark.parametrize("value, bound", [("03FEB2028", "10FEB2027"), ("03FEB2099", "today"), ("+100", "+50")])
+def test_an_edit_takes_no_date_and_no_signed_amount_for_an_id(tmp_path, value, bound):
+    table_of(tmp_path, value, bound)
+    assert is_refused_whole(tmp_path, f"DELETE FROM t WHERE v < '{bound}'")
+    assert is_refused_whole(tmp_path, BY_JOIN)
+
+
+@open_bug("promise", "is refused")
+@pytest.mark.parametrize(
+    "first, last, edit",
+    [
+        ("20270104", "20270105", BY_SUBQUERY),
+        ("2027-01-04T09:00:00+01:00", "2027-01-05T08:00:00+01:00", BY_SUBQUERY),
+        ("5db60c98", "9649dec6", BY_JOIN),
+        ("+44102947", "+4495028", BY_JOIN),
+        ("20270104", "20270204", "DELETE FROM t WHERE v < '202702'"),
+    ],
+)
+def test_an_edit_is_not_refused_where_the_alphabet_is_right(tmp_path, first, last, edit):
+    table_of(tmp_path, first, last)
+    assert not is_refused_whole(tmp_path, edit), "the edit is refused"
+    assert do(tmp_path, "SELECT v FROM t") == [last]
+
+
+@open_bug("loss", "went by the alphabet")
+def test_a_subquery_of_an_edit_orders_no_date_beside_a_word(tmp_path):
+    table_of(tmp_path, "2099-01-01", "today")
+    in_warehouse(tmp_path, BY_SUBQUERY)
+    assert "0" in do(tmp_path, "SELECT id FROM t"), "the edit went by the alphabet"
 
 
 def test_an_edit_by_a_subquery_under_an_inequality_of_text_makes_no_pairs(tmp_path):
     """It would make 20 billion."""
     times = "(TIMESTAMP '2027-01-01' + INTERVAL 1 MINUTE * value)::TEXT"
     do(tmp_path, f"CREATE TABLE t AS SELECT 1 AS k, {times} AS v FROM range(200000)")
-    edit = "DELETE FROM t WHERE EXISTS (SELECT 1 FROM t b WHERE b.k = t.k AND b.v > t.v)"
-    assert do(tmp_path, edit, "SELECT count(*) FROM t") == ["1"]
+    assert do(tmp_path, BY_SUBQUERY, "SELECT count(*) FROM t") == ["1"]
 
 
 @open_bug("loss", "went by the alphabet")
 def test_a_subquery_of_an_edit_notices_two_spellings_of_iso_times(tmp_path):
     table_of(tmp_path, "2027-01-04T09:00:00", "2027-01-04 10:00:00")
-    in_warehouse(tmp_path, "DELETE FROM t WHERE EXISTS (SELECT 1 FROM t b WHERE b.k = t.k AND b.v > t.v)")
+    in_warehouse(tmp_path, BY_SUBQUERY)
     assert "1" in do(tmp_path, "SELECT id FROM t"), "the edit went by the alphabet"
 
 

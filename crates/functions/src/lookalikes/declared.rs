@@ -15,7 +15,8 @@ use crate::simple::{Body, Naming, Simple, as_first};
 /// SQL's spelling of a time, with a zero for each digit.
 const SHAPES: [&str; 2] = ["0000-00-00 00:00:00.000000000", "0000-00-00T00:00:00.000000000"];
 const DAY_BYTES: usize = "0000-00-00".len();
-const IN_UTC: [&str; 3] = ["Z", "+00", "+00:00"];
+const CLOCK: &str = "00:00:00";
+const IN_UTC: [&str; 6] = ["", "Z", "UTC", "+00", "+0000", "+00:00"];
 
 /// The `text`, which fails where the alphabet puts it on the wrong side of a bound.
 pub fn ordered_as_value(text: Expr, bounds: &[Expr], name: &str) -> Expr {
@@ -44,7 +45,7 @@ fn compare_orders(values: &[ArrayRef], (name, are_columns): (String, bool)) -> R
         texts_in(&values[0], row..row + 1).into_iter().cartesian_product(bounds)
     });
     // Any order will do among ids, as in choosing one of several rows. But beside a constant, digits may be an amount.
-    let are_ids = |text, bound| is_id(text) && is_id(bound) && (are_columns || !are_digits(text) || !are_digits(bound));
+    let are_ids = |text, bound| are_columns && are_digits(text) && are_digits(bound);
     let needs_reading = |&(text, bound): &_| has_digit(text) && !are_plain(text, bound) && !are_ids(text, bound);
     let is_wrong =
         |&(text, bound): &_| has_no_order(text, bound) || is_misplaced(text, bound) || is_misplaced(bound, text);
@@ -58,12 +59,14 @@ fn compare_orders(values: &[ArrayRef], (name, are_columns): (String, bool)) -> R
     }
 }
 
+/// A text does not show what it is compared with, so any two values that pass must be in order, as `20270101` and `2027-06-01` are not.
 fn refuse_other_spellings(texts: &ArrayRef) -> Result<()> {
     let is_plain = |text: &str| {
-        let time = IN_UTC.iter().find_map(|zone| text.strip_suffix(zone)).unwrap_or(text);
-        SHAPES.iter().any(|shape| starts(shape, time)) || starts(&SHAPES[0][DAY_BYTES + 1..], time)
+        let (time, zone) = split_zone(text);
+        IN_UTC.contains(&zone) && !are_digits(time) && SHAPES.iter().any(|shape| starts(shape, time))
+            || text.len() == CLOCK.len() && starts(CLOCK, text)
     };
-    let texts = texts_in(texts, 0..texts.len()).into_iter().filter(|it| has_digit(it) && !is_id(it) && !is_plain(it));
+    let texts = texts_in(texts, 0..texts.len()).into_iter().filter(|it| has_digit(it) && !is_plain(it));
     match texts.unique().find(|it| has_value(it) || is_foreign_date(it)) {
         None => Ok(()),
         Some(text) => exec_err!(
@@ -76,13 +79,21 @@ fn refuse_other_spellings(texts: &ArrayRef) -> Result<()> {
 /// The alphabet is right among SQL's own times and their starts, if they are spelled alike, and among digits of one length.
 fn are_plain(text: &str, bound: &str) -> bool {
     let is_as_long = text.len() == bound.len();
-    let without_zone = IN_UTC.iter().find_map(|zone| text.strip_suffix(zone).zip(bound.strip_suffix(zone)));
-    let (one, other) = without_zone.filter(|_| is_as_long).unwrap_or((text, bound));
+    let ((one, zone), (other, other_zone)) = (split_zone(text), split_zone(bound));
+    let (one, other) = if is_as_long && zone == other_zone { (one, other) } else { (text, bound) };
     // Beside a day, the rest of a time does not count.
     let counted = if one.len().min(other.len()) <= DAY_BYTES { DAY_BYTES } else { usize::MAX };
     let fits = |shape: &str, it: &str| it.len() >= 4 && starts(shape, it.get(..counted).unwrap_or(it));
     SHAPES.iter().any(|shape| fits(shape, one) && fits(shape, other))
         || is_as_long && are_digits(text) && are_digits(bound)
+}
+
+/// Parts a time from an ending such as `+01:00` or `UTC`, which is empty if it has none.
+fn split_zone(text: &str) -> (&str, &str) {
+    match text.get(DAY_BYTES..).and_then(|rest| rest.find(['+', '-', 'Z', 'U'])) {
+        Some(at) => (text[..DAY_BYTES + at].trim_end(), &text[DAY_BYTES + at..]),
+        None => (text, ""),
+    }
 }
 
 fn starts(shape: &str, text: &str) -> bool {
@@ -94,18 +105,13 @@ fn are_digits(text: &str) -> bool {
     text.bytes().all(|it| it.is_ascii_digit())
 }
 
-/// Whether it is a number, a hash or a telephone number that has no mark of a date or an amount.
-fn is_id(text: &str) -> bool {
-    text.strip_prefix('+').unwrap_or(text).bytes().all(|it| it.is_ascii_hexdigit())
-}
-
 fn has_value(text: &str) -> bool {
     !matches!(Constant::of(text), Constant::Word | Constant::Fragment)
 }
 
 /// A date, a time or an amount is neither before nor after a bound that has no value, such as `today` or `7 days ago`.
 fn has_no_order(text: &str, bound: &str) -> bool {
-    !is_id(text) && !bound.is_empty() && (is_foreign_date(text) || !has_value(bound) && has_value(text))
+    !are_digits(text) && !bound.is_empty() && (is_foreign_date(text) || !has_value(bound) && has_value(text))
 }
 
 fn is_misplaced(text: &str, bound: &str) -> bool {
@@ -123,4 +129,20 @@ fn is_misplaced(text: &str, bound: &str) -> bool {
         }
         _ => false,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::are_plain;
+
+    /// Reading them makes a MERGE some 40 times slower.
+    #[test]
+    fn times_with_one_ending_need_no_reading() {
+        let passes =
+            |one, other| are_plain(&format!("2027-01-04 12:30:00{one}"), &format!("2027-01-04 01:30:00{other}"));
+        for ending in ["", "Z", "+01:00", "-0500", "+0000", " UTC"] {
+            assert!(passes(ending, ending), "{ending}");
+        }
+        assert!(!passes("+01:00", "+02:00") && !passes(" PM", " PM") && !passes(" PM +01", " PM +01"));
+    }
 }
