@@ -81,6 +81,34 @@ def test_a_flipped_bit_in_a_checkpoint_of_ours_gives_an_error_or_the_right_rows(
             assert is_refused(done, "is not as it was written"), at
 
 
+def vacuum_past_a_damaged_checkpoint(folder):
+    """Deletes a secret, and returns the damaged checkpoint and the sound one that has superseded it."""
+    table = folder / "t"
+    with warehouse(folder) as site:
+        copy = "COPY (SELECT 'secret{}x' AS s) TO '{}' STORED AS DELTA OPTIONS ('mode' 'append')"
+        sql(site, *(copy.format(number, table) for number in range(66)), f"DELETE FROM '{table}' WHERE s = 'secret8x'")
+        damaged, sound = sorted(table.glob("_delta_log/*.checkpoint.parquet"))
+        damaged.write_bytes(damaged.read_bytes().replace(b"parquet-rs", b"partuet-rs"))
+        assert has_secret(sound)
+        assert sql(site, f"VACUUM '{table}' RETAIN 0 HOURS FORCE", f"SELECT count(*) FROM '{table}'") == ["65"]
+    return damaged, sound
+
+
+def has_secret(checkpoint):
+    return checkpoint.exists() and "secret8x" in str(pq.read_table(checkpoint).to_pylist())
+
+
+def test_a_vacuum_ends_although_a_superseded_checkpoint_is_damaged(tmp_path):
+    _, sound = vacuum_past_a_damaged_checkpoint(tmp_path)
+    assert not has_secret(sound)
+
+
+@open_bug("security", shows="has kept the deleted value")
+def test_a_vacuum_erases_values_from_a_damaged_checkpoint(tmp_path):
+    damaged, _ = vacuum_past_a_damaged_checkpoint(tmp_path)
+    assert not has_secret(damaged), "the damaged checkpoint has kept the deleted value"
+
+
 @open_bug("wrong", shows="a damaged checkpoint has hidden rows")
 def test_a_flipped_bit_in_a_checkpoint_gives_an_error_or_the_right_rows(tmp_path, commit):
     """The checkpoint is written again without compression, so that the bit can be aimed at a bound."""

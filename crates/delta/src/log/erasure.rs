@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use object_store::{ObjectMeta, ObjectStoreExt};
+use object_store::ObjectMeta;
 use reweave_storage::{Stores, delete_if_present, is_hidden};
 use tokio::task::spawn_blocking;
 
@@ -84,8 +84,7 @@ impl Log {
             _ => return Ok(None),
         };
         let rewritten = || async {
-            let bytes = async { self.new_cache().get(&file.location).await?.bytes().await };
-            let (bytes, erased) = (bytes.await.map_err(|error| self.explain(error))?, erased.clone());
+            let (bytes, erased) = (self.read_for_upkeep(&file.location).await?, erased.clone());
             spawn_blocking(move || rewrite(bytes, &erased)).await.map_err(|panic| Error::Data(panic.to_string()))?
         };
         match self.in_turn(rewritten).await {

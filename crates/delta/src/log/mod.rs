@@ -420,6 +420,15 @@ impl Log {
         Arc::new(LogCache::new(self.location.clone(), self.root.clone(), self.store.clone(), self.replay.clone()))
     }
 
+    /// A file of the log, for a step that passes over damaged ones. The cache refuses those with a store's error, which would be waited out.
+    async fn read_for_upkeep(&self, file: &Path) -> Result<bytes::Bytes> {
+        let bytes = async { self.new_cache().get(file).await?.bytes().await };
+        bytes.await.map_err(|error| match std::error::Error::source(&error).and_then(|cause| cause.downcast_ref()) {
+            Some(Error::Data(problem)) => Error::Data(problem.clone()),
+            _ => self.explain(error),
+        })
+    }
+
     /// The kernel's access to the table. This must be called on a Tokio runtime.
     pub fn engine(&self) -> Arc<dyn delta_kernel::Engine> {
         self.log_store(self.new_cache()).engine(None)

@@ -10,7 +10,7 @@ use arrow::error::ArrowError;
 use bytes::Bytes;
 use chrono::TimeDelta;
 use futures::TryStreamExt;
-use object_store::{ObjectMeta, ObjectStoreExt};
+use object_store::ObjectMeta;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use percent_encoding::percent_decode_str;
@@ -45,8 +45,7 @@ impl Log {
         let mut used = HashSet::new();
         for part in self.checkpoints().await?.split_off(&version).into_values().flatten() {
             let read = || async {
-                let file = async { self.new_cache().get(&part).await?.bytes().await };
-                let file = file.await.map_err(|error| self.explain(error))?;
+                let file = self.read_for_upkeep(&part).await?;
                 let search = if part.extension() == Some("json") { named_in_json } else { named_in_parquet };
                 let named = spawn_blocking(move || search(file)).await.map_err(|it| Error::Data(it.to_string()))?;
                 named.map_err(|error| self.explain(error))
