@@ -260,6 +260,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [A `DELETE` read declared text as values](a-delete-read-declared-text-as-values.md)
 - [`replace_where` took declared dates by the alphabet, and so did an edit beside a word](replace-where-took-declared-dates-by-the-alphabet.md)
 - [Edits went round the check of declared text, and it made all pairs of a subquery](edits-went-round-the-check-of-declared-text.md)
+- [Dates and amounts passed for ids, and an edit took the wrong rows](dates-and-amounts-passed-for-ids.md)
 - [A check of inferred text made an inner join of an outer one](a-check-made-an-inner-join-of-an-outer-one.md)
 - [A name in another case hid the note of an export](another-case-hides-the-note-of-an-export.md)
 - [A point that may mark thousands escaped its check](points-escaped-their-check.md)
@@ -347,6 +348,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 - [A commit file without bytes was read as a commit that changes nothing](an-empty-commit-file-was-passed-over.md)
 - [A damaged commit gave other rows](a-damaged-commit-gave-other-rows.md)
 - [A damaged checkpoint gave other rows](a-damaged-checkpoint-gave-other-rows.md)
+- [A damaged checkpoint that nobody needed held a `VACUUM` for ever](a-damaged-checkpoint-held-a-vacuum.md)
 - [A Delta file was skipped by a bound whose offset from UTC lacked its seconds](bounds-with-cut-offsets.md)
 - [A filter skipped a Parquet file by statistics that had been rounded](rounded-statistics-skipped-rows.md)
 - [A flipped bit in a Parquet file changed the answer, although the file had checksums](parquet-damage-went-unnoticed.md)

@@ -14,6 +14,7 @@ Only the destination shows that, so such a write is planned twice.
 | Check only the decimals that reach that column | It needs a lineage through every operator, and one that it misses is a silent loss |
 
 **Cost.** Such a write also fails for a long decimal that meets a double on its way to another column.
+The tester of that fix found the same in a filter, in an order and under a `round`. It stays, since sparing those needs the lineage (`test_a_write_is_not_refused_for_digits_that_it_does_not_store`).
 
 **What is left.** Arithmetic with a double, text beside one, and a double that the script casts to a decimal are rounded as in a query.
 

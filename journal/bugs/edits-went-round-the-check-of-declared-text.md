@@ -19,6 +19,8 @@ The alphabet is asked for by an odd number of casts, since a macro writes two. I
 
 **What is left.** A text alone does not show that others have a `T` where it has a space. And between two columns, digits are ids.
 
+This fix [caused two losses](dates-and-amounts-passed-for-ids.md), so its exemption of ids was taken back.
+
 **Tests.** `tests/input/test_text_bounds.py`.
 
 **Found by** the tester of the latest fixes.

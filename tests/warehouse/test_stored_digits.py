@@ -2,6 +2,7 @@
 
 import pytest
 from harness.command_line import in_warehouse, rows
+from harness.open_bugs import open_bug
 
 LONG = "123456789012345678.91"
 SOURCE = "CREATE TABLE s AS SELECT 1 AS id, {}::DECIMAL(20, 2) AS d, 0.5::DOUBLE AS f"
@@ -49,3 +50,12 @@ def test_a_decimal_is_rounded_for_a_query_or_a_column_of_doubles_or_by_a_cast(tm
     do(tmp_path, "INSERT INTO t SELECT id, coalesce(d::DOUBLE, f) FROM s WHERE id = 1 AND d > f")
     do(tmp_path, "INSERT INTO t SELECT id, coalesce(d, f::DECIMAL(20, 2)) FROM s WHERE id = 1")
     assert do(tmp_path, "SELECT min(amount), max(amount) FROM t") == [f"{LONG},123456789012345680.00"]
+
+
+@open_bug("promise", "meets a double")
+@pytest.mark.parametrize("query", ["id, f FROM s WHERE coalesce(d, f) > 1", "id, round(coalesce(d, f), 2) FROM s"])
+def test_a_write_is_not_refused_for_digits_that_it_does_not_store(tmp_path, query):
+    do(tmp_path, LEDGER, "CREATE TABLE s AS SELECT 2 AS id, 12.345678901234567891 AS d, 12.35::DOUBLE AS f")
+    done = in_warehouse(tmp_path, f"INSERT INTO t SELECT {query}")
+    assert done.returncode == 0, done.stderr
+    assert do(tmp_path, "SELECT amount FROM t WHERE id = 2") == ["12.35"]
