@@ -20,7 +20,7 @@ Only a plain list at the scan still shows that *no* folder can be missing, which
 
 | Showed | Cause | Mend |
 |---|---|---|
-| A plain `day IN (4, 5, 6)` erased a missing day beside `NOT list_contains(['test'], hub)` | The exclusion counted as a list of hubs. Days were checked only in combination with it, where the filter never holds | Only a comparison that helps a row to pass is a list. Each list is checked alone, and only those that bind every row are combined |
+| A plain `day IN (4, 5, 6)` erased a missing day beside `NOT list_contains(['test'], hub)` | The exclusion counted as a list of hubs. Days were checked only in combination with it, where the filter never holds | Only a comparison that helps a row to pass is a list. Those that bind every row are checked together, and each other one alone. Checking the former alone too refused sound work in random filters |
 | `day = '2027-01-04' AND dayofweek(day) IN (1, 2, 3, 4, 5)` was refused, as were `coalesce(hub, 'ALL') = 'ALL'` and `lag(hub, 1, 'start') = 'start'` | A function's constant need not stand for a folder | Functions, `lag` and `lead` list nothing. A cast's constant is cast back to a date or an integer, so that other filters can rule it out |
 | Planning over 9,000 folders took 5.4 s for 0.6 s with 40 computed comparisons | Each list went through all folders | Lists go through the folders that the scan reads |
 

@@ -120,6 +120,7 @@ def test_a_filter_on_another_column_hides_no_listed_day(tmp_path, hubs):
         ("(SELECT r.id FROM range(3, 7) r(id) LEFT JOIN f ON f.id = r.id WHERE coalesce(hub, '') = '')", "35"),
         ("(SELECT id, coalesce(hub, 'ALL') AS h FROM f GROUP BY id, ROLLUP (hub)) WHERE h = 'ALL'", "46"),
         ("(SELECT *, lag(hub, 1, 'start') OVER (PARTITION BY id ORDER BY hub) AS p FROM f) WHERE p = 'start'", "46"),
+        ("f WHERE day IN ('2027-01-04', '2027-01-06') AND hub = 'a' AND (day < '2027-01-05' OR hub > 'b')", "4"),
         ("f WHERE (hub = 'gone' AND kg > 9) IS NOT TRUE", "46"),
     ],
 )

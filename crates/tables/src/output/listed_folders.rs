@@ -72,7 +72,8 @@ impl<'a> InputFolders<'a> {
         // In a combination with a list that does not bind, the filter might hold for no value of another.
         let binding = lists.iter().positions(|it| it.is_binding).unique_by(|&at| lists[at].column).collect_vec();
         let plain = binding.iter().copied().filter(|&at| !lists[at].is_cast()).collect_vec();
-        let choices = [plain, binding].into_iter().chain((0..lists.len()).map(|at| vec![at]));
+        let alone = (0..lists.len()).filter(|at| !binding.contains(at)).map(|at| vec![at]).collect_vec();
+        let choices = [plain, binding].into_iter().chain(alone);
         choices.filter(|it| !it.is_empty()).unique().filter_map(check).collect()
     }
 
