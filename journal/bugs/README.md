@@ -133,6 +133,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 
 ### A rewrite of the plan changed the answer
 
+- [A hot key's count of lists missed their NULLs](a-count-of-lists-missed-their-nulls.md)
 - [`error(text)` in a subquery of an unused column was dropped](a-check-in-an-unused-subquery-was-dropped.md)
 - [`input_file_name()` parted the copies of a `WITH` query](input-file-name-parted-the-copies-of-a-query.md)
 - [A correlated subquery gave one result to outer rows that only looked alike](outer-rows-that-looked-alike.md)

@@ -14,6 +14,7 @@ use arrow::error::ArrowError;
 use crate::column::{self, ColumnDecoder, Scratch};
 use crate::integers::Cursor;
 use crate::lanes::{Field, Lane, Layout, Rows};
+use crate::stored::stored_type;
 use crate::{block, with_widest_vectors};
 
 /// A row is compared with so many of those that were last chosen.
@@ -65,7 +66,9 @@ impl Counter {
             Detail::ByKey => &[][..],
             Detail::ByOrder => order,
         };
-        let columns = keys.iter().chain(order).map(|&at| (at, true)).chain(nullable.iter().map(|&at| (at, false)));
+        // In Arrow's row encoding, which lists and the like are stored in, a NULL has no flag and is one more value.
+        let nullable = nullable.iter().map(|&at| (at, stored_type(rows.layout.schema.field(at).data_type()).is_none()));
+        let columns = keys.iter().chain(order).map(|&at| (at, true)).chain(nullable);
         let fields = columns.map(|(at, by_value)| (&rows.layout.fields[at], by_value));
         let varying: Vec<_> = fields.filter(|&(field, by_value)| !is_constant(rows, field, by_value)).collect();
 

@@ -135,7 +135,7 @@ async fn a_heavy_replay_waits_for_another_but_not_for_ever() {
 
     // A checkpoint that is searched without the library is read in turn too.
     let (log, part) = (open(), object_store::path::Path::from("checkpoint.json"));
-    let file = " ".repeat(LIGHT_BYTES as usize + 1);
+    let file = "{}".to_owned() + &" ".repeat(LIGHT_BYTES as usize);
     object_store::ObjectStoreExt::put(&log.store, &part, file.into()).await.unwrap();
     assert!(!log.has_transaction_in(&[part], "job").await.unwrap());
 }
