@@ -41,6 +41,10 @@ pub(crate) fn share_out(state: &mut State, offers: &Offers, next: QueuedTask) ->
     let mut tasks: Vec<TaskId> = group.iter().map(|it| it.task).filter(|&it| may_get_a_home(state, it)).collect();
     tasks.sort_unstable();
     let parts = divide(state, tasks.len() as u32, |id| !state.is_late(id));
+    if !parts.is_empty() && !next.urgency.is_blocking() {
+        // A home has the input of its own tasks at hand, and can run those while the input of these is redone.
+        tasks.iter().for_each(|&task| state.queue_later(task));
+    }
     for (part, home) in &parts {
         assign_tasks(state, *home, &tasks[part.start as usize..part.end as usize]);
     }

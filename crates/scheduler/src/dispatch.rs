@@ -18,7 +18,7 @@ use crate::estimates::{compute_ms, fetch_and_compute_ms, time_to_free_slot_ms, t
 use crate::express::Lane;
 use crate::offers::{Offer, Offers, Turn};
 use crate::preemption::Preemption;
-use crate::queue::{Group, QueuedTask, Urgency};
+use crate::queue::{QueuedTask, Urgency};
 use crate::round::{HANDFUL, Round};
 use crate::shares::Shares;
 use crate::state::State;
@@ -219,7 +219,7 @@ impl Dispatcher {
             }
             hungry.pop_first();
             let offer = offer.filter(|offer| state.launches < self.last_free_launch || offer.is_unclaimed());
-            if let Some(&next) = offer.and_then(|_| state.jobs[&job].queue.group(Group::Home(home)).first())
+            if let Some(next) = offer.and_then(|_| homes::next_task(state, job, home))
                 && (need::may_launch_blocked(state, next.task, home) || state.missing_input(next.task).is_none())
             {
                 return Some((next, home));

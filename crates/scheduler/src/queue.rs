@@ -16,9 +16,15 @@ const WIDE_ONE_IN: usize = 16;
 pub(crate) struct QueuedTask {
     pub urgency: Urgency,
     /// The leading zeros of its input's size. Large tasks start first, but only by powers of two, so that tasks of like
-    /// size start in order and read neighbouring parts of their producers' files. `disks` may add to it.
+    /// size start in order and read neighbouring parts of their producers' files. `disks` and `bundles` may add to it.
     pub smallness: u32,
     pub task: TaskId,
+}
+
+impl QueuedTask {
+    fn least(urgency: Urgency) -> Self {
+        Self { urgency, smallness: 0, task: TaskId { job: 0, stage: 0, index: 0 } }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -140,8 +146,7 @@ impl Queue {
     }
 
     pub fn first_backup(&self) -> Option<QueuedTask> {
-        let task = TaskId { job: 0, stage: 0, index: 0 };
-        self.all.range(QueuedTask { urgency: Urgency::Replacement, smallness: 0, task }..).next().copied()
+        self.all.range(QueuedTask::least(Urgency::Replacement)..).next().copied()
     }
 
     pub fn group(&self, group: Group) -> &BTreeSet<QueuedTask> {
@@ -163,6 +168,11 @@ impl Queue {
             _ => (tasks.range(..), tasks.len()),
         };
         (front.map(|entry| entry.task), len)
+    }
+
+    /// The group's first task that is no rerun.
+    pub fn first_ordinary(&self, group: Group) -> Option<QueuedTask> {
+        self.group(group).range(QueuedTask::least(Urgency::Ordinary)..).next().copied()
     }
 
     pub fn count_homes(&self) -> usize {

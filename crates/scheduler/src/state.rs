@@ -300,6 +300,14 @@ impl State {
         new.into_iter().for_each(|entry| queue.insert(entry, group));
     }
 
+    /// Moves a queued task behind those of any size.
+    pub fn queue_later(&mut self, task: TaskId) {
+        let urgency = self.seat(task).queued;
+        self.set_queued(task, None);
+        self.seat_mut(task).smallness += u64::BITS + 1;
+        self.set_queued(task, urgency);
+    }
+
     /// Keeps a task that has just been withdrawn for this worker, unless readers wait for it.
     pub fn keep_for(&mut self, task: TaskId, worker: WorkerId) {
         self.set_home(task, Some(worker).filter(|_| !self.stage(task).has_readers));
