@@ -5,12 +5,14 @@
 //! each source once, and fetches what is left of the input while the rest is redone. See journal/redoing-a-wide-stage.md.
 
 use crate::estimates::{expected_ms, overhead_ms, transfer_ms};
-use crate::fallback;
-use crate::homes::{LAUNCHED_AT_A_HOME, LEAST_WORKERS, are_unknown, assign_tasks, bundle_size, divide};
+use crate::homes::{
+    LAUNCHED_AT_A_HOME, LEAST_PAIR_BYTES, LEAST_WORKERS, are_unknown, assign_tasks, bundle_size, divide,
+};
 use crate::offers::Offers;
 use crate::queue::QueuedTask;
 use crate::state::State;
 use crate::vocabulary::*;
+use crate::{fallback, need, waves};
 
 /// Tasks are shared out only if finding each one's input would add a part in this many to its time.
 const OVERHEAD_ONE_IN: u64 = 10;
@@ -24,24 +26,35 @@ fn may_get_a_home(state: &State, id: TaskId) -> bool {
         && stage.own_inputs(id.index).next().is_some()
 }
 
-/// Called when it is a homeless task's turn. Shares out its group if that is several rounds of reruns or of wide tasks,
-/// and returns whether it did. On disks that are short, each rerun goes by itself to where it fits.
-pub(crate) fn share_out(state: &mut State, offers: &Offers, next: QueuedTask) -> bool {
-    let group = state.jobs[&next.task.job].queue.group(state.group(next.task));
-    let is_worthwhile = (next.urgency.is_blocking() || (next.urgency.is_sole() && state.shape(next.task).is_wide()))
-        && state.workers.len() >= LEAST_WORKERS
-        && group.len() as f64 > LAUNCHED_AT_A_HOME as f64 * offers.capacity()
-        && overhead_ms(state, next.task) * OVERHEAD_ONE_IN >= expected_ms(state, next.task)
-        && may_get_a_home(state, next.task)
+/// Called when it is a homeless task's turn. Shares out its group if that is several rounds of reruns or of wide tasks, or has it
+/// wait for that. Returns whether it did either. On disks that are short, each rerun goes by itself to where it fits.
+pub(crate) fn share_out(state: &mut State, offers: &Offers, QueuedTask { urgency, task, .. }: QueuedTask) -> bool {
+    let are_many = |tasks: usize| tasks as f64 > LAUNCHED_AT_A_HOME as f64 * offers.capacity();
+    let (must_run, workers) = (state.stage(task).must_run, state.workers.len());
+    let is_worthwhile = (urgency.is_blocking() || (urgency.is_sole() && state.shape(task).is_wide()))
+        && workers >= LEAST_WORKERS
+        && are_many(must_run as usize)
+        && overhead_ms(state, task) * OVERHEAD_ONE_IN >= expected_ms(state, task)
+        && may_get_a_home(state, task)
         && !state.outlook.is_short
         && !are_unknown(state);
     if !is_worthwhile {
         return false;
     }
+    // As for first runs, to fetch a small input early would only divide each request into several.
+    let is_small = waves::input_bytes(state, task) * u64::from(must_run) < LEAST_PAIR_BYTES * (workers as u64).pow(2);
+    if let Some(input) = state.missing_input(task).filter(|_| is_small && urgency.is_blocking()) {
+        need::wait_for(state, task, input);
+        return true;
+    }
+    let group = state.jobs[&task.job].queue.group(state.group(task));
+    if !are_many(group.len()) {
+        return false;
+    }
     let mut tasks: Vec<TaskId> = group.iter().map(|it| it.task).filter(|&it| may_get_a_home(state, it)).collect();
     tasks.sort_unstable();
     let parts = divide(state, tasks.len() as u32, |id| !state.is_late(id));
-    if !parts.is_empty() && !next.urgency.is_blocking() {
+    if !parts.is_empty() && !urgency.is_blocking() {
         // A home has the input of its own tasks at hand, and can run those while the input of these is redone.
         tasks.iter().for_each(|&task| state.queue_later(task));
     }

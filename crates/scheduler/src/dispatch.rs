@@ -187,10 +187,7 @@ impl Dispatcher {
                 self.launch(state, next, worker);
             }
             // It does not wait as one of a group, so it must make way for the tasks behind it.
-            (None, Some(input)) => {
-                need::review_with(state, next.task, input);
-                state.set_queued(next.task, None);
-            }
+            (None, Some(input)) => need::wait_for(state, next.task, input),
             (None, None) if self.is_tick && self.should_stand_aside(state, next) => {
                 state.set_queued(next.task, None);
                 self.stood_aside.push(next.task);

@@ -133,8 +133,14 @@ fn review(state: &mut State, id: TaskId) {
     state.set_queued(id, urgency);
 }
 
+/// Takes the task out of the queue until this input can be read again.
+pub(crate) fn wait_for(state: &mut State, id: TaskId, input: TaskId) {
+    review_with(state, id, input);
+    state.set_queued(id, None);
+}
+
 /// Has the task reviewed when this input can be read again.
-pub(crate) fn review_with(state: &mut State, id: TaskId, input: TaskId) {
+fn review_with(state: &mut State, id: TaskId, input: TaskId) {
     state.stage_mut(input).waiters.entry(input.index).or_default().insert(id);
 }
 
