@@ -668,6 +668,7 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 
 ### A task waited for the wrong thing, or slots were shared unfairly
 
+- [A job failed for disks that another had just left](a-job-failed-for-disks-just-left.md)
 - [Each rerun asked every source by itself](reruns-asked-every-source-alone.md)
 - [Replacements idled behind one task](replacements-idled-behind-one-task.md)
 - [A backfill's first night waited for the nights behind it](a-backfill-waited-for-its-own-planners.md)

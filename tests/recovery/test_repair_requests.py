@@ -4,6 +4,7 @@ import threading
 from types import SimpleNamespace
 
 import duckdb
+import pytest
 from faults.proxy import proxy_before
 from faults.relay import Relay
 from harness.command_line import SMALL
@@ -22,7 +23,8 @@ def write(path, ids):
     duckdb.sql(f"COPY (SELECT i id, md5(i::text) pad FROM range({ids.start}, {ids.stop}) r(i)) TO '{path}'")
 
 
-def test_the_reruns_of_a_join_share_their_requests_as_its_first_runs_did(tmp_path):
+@pytest.mark.parametrize("partitions", [1000, 3000])
+def test_the_reruns_of_a_join_share_their_requests_as_its_first_runs_did(tmp_path, partitions):
     """The store holds back the last table, so the first join's outputs stay needed."""
     gate = threading.Event()
 
@@ -45,7 +47,7 @@ def test_the_reruns_of_a_join_share_their_requests_as_its_first_runs_did(tmp_pat
             flags = ["--listen", address, "--advertise", relays[-1].address, "--cache", 0, *SMALL]
             workers[name] = site.worker(name, *flags, env=env)
         wait_until(lambda: len(site.ask("workers")) == WORKERS, "the workers")
-        client = site.submit("join", SCRIPT, "--option=broadcast_limit=0", "--option=partitions=3000")
+        client = site.submit("join", SCRIPT, "--option=broadcast_limit=0", f"--option=partitions={partitions}")
         join = wait_until(lambda: events(site, "join", "stage_planned", title="join, shuffle"), "the join", 120)[0]
 
         def finished():
@@ -67,5 +69,5 @@ def test_the_reruns_of_a_join_share_their_requests_as_its_first_runs_did(tmp_pat
         gate.set()
 
         assert client.wait(120) == 0 and f"{FILES * ROWS + 1},{FILES * ROWS},100" in output_of(site, "join")
-        assert reruns > 12 * WORKERS
+        assert reruns > partitions / 16 and first / len(runs) < 6
         assert again / reruns < 6, f"{reruns} reruns made {again} requests, and {len(runs)} first runs made {first}"

@@ -175,10 +175,13 @@ fn fail_a_job_if_all_disks_stay_full(state: &mut State) {
         restart_grace(state);
     } else if let Some(job) = holders.first().copied().or_else(|| state.job_that_makes_room()) {
         state.fail_job(job, "every worker's disk is full".into());
-        // The next job is given time to use the room that this one leaves, if it leaves any.
-        if state.jobs[&job].shuffle_bytes > 0 {
-            restart_grace(state);
-        }
+    }
+}
+
+/// The other jobs are given time to use the room that this one leaves, if it leaves any. Workers say only later that they have it.
+pub(crate) fn handle_job_ending(state: &mut State, job: JobId) {
+    if state.jobs[&job].shuffle_bytes > 0 {
+        restart_grace(state);
     }
 }
 

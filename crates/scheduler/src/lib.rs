@@ -346,6 +346,7 @@ impl Scheduler {
 
     fn end_job(&mut self, job: JobId) {
         let Some(workers) = self.state.jobs.get(&job).map(|job| job.workers.clone()) else { return };
+        crowding::handle_job_ending(&mut self.state, job);
         ledger::record(&mut self.state, Record::JobEnded { job });
         self.copier.handle_job_ended(job);
         self.dispatcher.shares.handle_job_ended(job);
