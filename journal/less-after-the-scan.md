@@ -4,7 +4,7 @@
 And on those machines a shuffled byte costs about 26 ns of a core, so one bit a row is worth 3 ns.
 
 Figures are of [`night_tasks`](../crates/operators/examples/night_tasks/main.rs), on a Xeon at a load of about 50 on 32 threads. The builds of a line shared [one core at once](the-join-and-the-window.md#how-to-compare-on-a-busy-machine),
-and each line has two such runs, unless it shows one. **None of this has been timed on the cluster.**
+and each line has two such runs, unless it shows one. [The fifth run](the-fifth-run-at-40-tb.md) has the cluster's.
 
 | Change, by itself | Task | ns a row before | After | Bytes a row before | After |
 |---|---|---|---|---|---|

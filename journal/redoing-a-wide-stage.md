@@ -24,6 +24,12 @@ waves on a small disk, and thieves at the end. The same holds for wide readers w
 Scans are the larger tasks, so they are handed out first. The joins' turn then comes as the last scans start, by when all the victims have been noticed and their replacements have joined. The homes fetch the surviving
 outputs while those scans run, and the rest at a pace as they come. That is all the overlap that pays on one core, which is busy either way.
 
+A small input is not fetched early, by the rule of first runs. Its reruns are shared out once it is whole. Until then, three workers that died 50 ms apart had one repair shared out three times, and each late scan
+fetched for each of those: 6.0 to 7.2 requests for each rerun, in place of 3.0 to 4.1.
+
+While its reruns lack an input, a home goes on with its own first runs, and the orphans that it was given come after those. [The real machines](the-fifth-run-at-40-tb.md) showed the need for that, and no gain from it.
+The model gains 3 and 6 s on 100 workers, for costs of 1.25 and 1.18.
+
 A home's queue has earlier stages first, or a blocked task could stand before the rerun that it waits for. Thieves take from the stage at its front.
 
 | What we tried first | What happened |

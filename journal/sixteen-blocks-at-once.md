@@ -5,7 +5,7 @@ of fresh memory. zstd had 118 of them, JSON 55, `memmove` 12, the download 20 an
 
 **How it was measured.** The old and the new code were compiled into one program, and took turns 21 to 41 times. Ratios are medians, and move by about 0.01. The Xeon (Emerald Rapids) had two
 speeds, probably as a core's other thread was idle or busy: the old decoder took about 105 or 180 ns a row. Figures are for the idle core unless they say otherwise.
-**Nothing here was measured on an AMD processor, whose gathers are slower, or on a cluster.**
+**On a cluster of EPYCs, whose gathers are slower, the scan [gained only 1 to 4%](the-fifth-run-at-40-tb.md).**
 
 | ns a row of the whole scan task, all builds on one core at once | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|

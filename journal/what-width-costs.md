@@ -12,7 +12,7 @@ A stage of 300 s took 45, and the times for idle connections were shortened to m
 ## The cause: nearly every request connected anew
 
 A home asked a source for 1 MiB, which was 12 outputs. A source makes one in 3 to 5 s, so the home came round every 36 to 60 s. But the source closed an idle connection after 30.
-So each request cost a close, a try on the dead connection, a handshake and a slow start. Among 178 workers, 1 MiB is four outputs, and the home is back in time. This follows from the constants and shows in the model. It was not observed on the real machines.
+So each request cost a close, a try on the dead connection, a handshake and a slow start. Among 178 workers, 1 MiB is four outputs, and the home is back in time. This follows from the constants and shows in the model. It was not observed on the real machines, since [the next run](the-fifth-run-at-40-tb.md) could not have 600.
 
 ## What each change gains
 

@@ -83,3 +83,26 @@ What stands in the way of Lean's 1,080 s, from the largest. The first two alone 
 | 95 | Idle, mostly as the window's waves begin and after its loss | [Fourteen variants](what-the-third-run-waited-for.md) gained nothing |
 
 On Full, the window's tail is the one large wait: about 45 s.
+
+## After fewer bytes and copies: Half 352 s, or 1.4 to 1.8 times the limit
+
+This is [the fifth run](the-fifth-run-at-40-tb.md), on 300 workers, since Full's machines were refused. The limit is 259 s as it was counted above. These cores took three quarters of the fourth run's time for the probe, and in proportion it is 193 s.
+
+| Phase | Half done, s | 90% | Last | Computing | Moving bytes | Stolen | Task waits | Slot waits | Why the last tenth were last |
+|---|---|---|---|---|---|---|---|---|---|
+| Scan | 216.9 | 217.6 | 221.7 | 42% | 36% | 17% | 5% | 0% | All were slower machines |
+| Join | 84.7 | 85.9 | 88.4 | 44% | 38% | 15% | 0% | 2% | 23 had an ordinary last task, and 7 were slower |
+| Window | 27.2 | 28.7 | 30.4 | 53% | 29% | 9% | 0% | 9% | 13 waited for input, 10 were slower, 6 had an ordinary last task, and 1 a fault |
+| Merge | 2.4 | 3.0 | 3.8 | 50% | 21% | 6% | 2% | 20% | 24 had an ordinary last task, and 6 were slower |
+| The rest | | | 7.1 | | | | | | |
+
+No phase spent over 1% on the disk. The tails come to 9 s in all, so the machines are busy. What stands in the way:
+
+| Seconds of each worker | What | What could be done |
+|---|---|---|
+| 145 | Tasks: 436 ns a scan, where the floors come to 237 | The scan has 90 of these seconds, and zstd a third of that. The other profiles are flat |
+| 124 | Moving bytes. 28 are in our own process, and the rest in the kernel and the tunnels | Two thirds of what a worker receives is the input, which is fixed. The shuffles are 6 bits a row above their entropy |
+| 54 | Other guests | Nothing |
+| 29 | Idle: the ends of stages, and waits for the stores in the scan's first 40 s | Up to 11 s are those waits, which were not traced |
+
+**Full is not measured.** At the fourth run's probe and its cost of width, 7% off its 606 s is 565, and without its window's tail about 530. That is a projection, and far from 420.
