@@ -211,3 +211,13 @@ def test_a_model_that_is_always_refreshed_may_change_its_columns_under_empty(pro
     project.model("next", "select renamed from {{ ref('m') }}", materialized="table")
     project.ok("run", "--empty")
     assert sql(project.cluster, "select id, old, tags from shop.m") == ["1,2,3"]
+
+
+@pytest.mark.parametrize(
+    "kind", ["table", pytest.param("incremental", marks=open_bug("promise", "no table named scratch"))]
+)
+def test_a_model_that_makes_and_drops_its_own_stage_runs_under_empty(project, kind):
+    text = "{% do run_query('create or replace table scratch as select 1 as id') %} from scratch"
+    project.model("m", text, materialized=kind, post_hook="drop table scratch")
+    project.ok("run")
+    project.ok("run", "--empty")

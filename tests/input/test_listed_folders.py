@@ -175,3 +175,30 @@ def test_a_missing_day_changes_no_row_of_its_stored_partition(late, write):
     rows(in_warehouse(late, "DELETE FROM t WHERE id = 2"))
     rows(in_warehouse(late, write))
     assert rows(in_warehouse(late, "SELECT kg FROM t")) == ["5", "5"]
+
+
+@pytest.mark.parametrize(
+    "others", ["", pytest.param("OR hub = 'b'", marks=open_bug("loss", "the second day of hub a is gone"))]
+)
+def test_a_listed_day_of_one_hub_is_waited_for_beside_another_hub(tmp_path, others):
+    for id, day, hub in (1, 1, "a"), (3, 2, "b"):
+        (path := tmp_path / f"in/day=2027-01-0{day}/hub={hub}").mkdir(parents=True)
+        (path / "a.csv").write_text(f"id,kg\n{id},5\n")
+    answer(tmp_path, "COPY (SELECT id FROM range(1, 4) r(id)) TO 'out' STORED AS DELTA")
+    feed = FEED.format("DATE, hub TEXT").replace("BY (day)", "BY (day, hub)")
+    query = f"SELECT id::BIGINT AS id FROM f WHERE hub = 'a' AND day IN ('2027-01-01', '2027-01-02') {others}"
+    done = alone(tmp_path, feed + f"COPY ({query}) TO 'out' STORED AS DELTA")
+    assert answer(tmp_path, "FROM './out' ORDER BY id") == ["1", "2", "3"], "the second day of hub a is gone"
+    assert is_refused(done, "which has no file")
+
+
+@pytest.mark.parametrize(
+    "month", ["2027-01-0", pytest.param("2027010", marks=open_bug("loss", "the second day was set to NULL"))]
+)
+def test_a_missing_day_is_guarded_where_both_sides_are_text_in_two_spellings(late, month):
+    stored = f"SELECT id, 1 AS kg, '{month}' || id AS day FROM range(1, 4) r(id)"
+    rows(in_warehouse(late, f"CREATE TABLE t PARTITIONED BY (day) AS {stored}"))
+    update = f"UPDATE t SET kg = (SELECT max(kg) FROM f WHERE day IN ({DAYS}) AND f.id = t.id)"
+    done = in_warehouse(late, FEED.format("TEXT") + update)
+    assert rows(in_warehouse(late, "SELECT kg FROM t WHERE id = 2")) == ["1"], "the second day was set to NULL"
+    assert is_refused(done, "would change")

@@ -216,3 +216,13 @@ def test_an_edit_by_iso_text_still_skips_files(tmp_path):
             1
         ]
         assert read == "100", f"it read {read} rows" + ", of which 100 are in January's file" * is_range
+
+
+@pytest.mark.parametrize("fraction", [".000", pytest.param("", marks=open_bug("loss", "the latest row is gone"))])
+def test_a_subquery_of_an_edit_puts_a_whole_second_before_its_fractions(tmp_path, fraction):
+    """Java's `Instant` leaves out a fraction of zero, and `Z` follows `.` in the alphabet."""
+    table_of(tmp_path, f"2027-01-04T09:30:00{fraction}Z", "2027-01-04T09:30:00.500Z")
+    done = in_warehouse(tmp_path, BY_SUBQUERY)
+    left = do(tmp_path, "SELECT id FROM t")
+    assert "1" in left, "the latest row is gone"
+    assert left == ["1"] or "wrong rows" in done.stderr

@@ -9,8 +9,9 @@ import deltalake
 import pytest
 from faults.clocks import backdate_table
 from faults.gateway import Bucket
-from harness.command_line import alone, rows
+from harness.command_line import alone, rows, run
 from harness.commits import RETRY, append, append_as_another_program, who_is_in
+from harness.open_bugs import open_bug
 from harness.site import cancel, exit_code, output_of, sql, start_alone, wait_until, wait_until_prepared
 
 URL = "s3://lake/t"
@@ -227,3 +228,22 @@ def test_a_vacuum_frees_no_name_that_a_job_of_its_cluster_is_trying_for(site):
     assert job.wait(60) == 0
     sql(site, FORCED)
     assert versions(site) == [2, 3, 4, 5] and who_is_in(site.table) == ["job"] + ["other"] * 3
+
+
+@pytest.mark.parametrize(
+    "writer",
+    [b"parquet-rs", pytest.param(b"partuet-rs", marks=open_bug("hang", "waiting for the storage.*log is damaged"))],
+    ids=["sound", "damaged"],
+)
+def test_a_vacuum_ends_although_the_checkpoint_at_the_logs_start_has_a_broken_seal(site, writer):
+    site.up()
+    sql(site, *[append(URL)] * 33)
+    superseded = site.table / f"_delta_log/{32:020}.checkpoint.parquet"
+    wait_until(superseded.exists, "the first checkpoint")
+    backdate_table(site.table, days=40)
+    sql(site, *[append(URL)] * 34)
+    wait_until(lambda: len(list(site.table.glob("_delta_log/*.checkpoint.parquet"))) > 1, "the second checkpoint")
+    superseded.write_bytes(superseded.read_bytes().replace(b"parquet-rs", writer))
+    assert sql(site, f"SELECT count(*) FROM '{URL}'") == ["67"]
+    done = run(site.folder, FORCED, *site.target, env=site.env)
+    assert done.returncode == 0, done.stderr
