@@ -71,4 +71,7 @@ Four fifths of the workers are left, so 0.8 is to be expected at best, but a run
 | Sharing out | 0.66, 0.90, 0.49 | 2.0 to 2.9 |
 | A thief's reruns stay together | 0.76, 0.96, 0.55 | 1.3 to 1.9 |
 
+On a machine of its own, in turns, cffc6036 then gave 0.20 to 0.39 in nine runs, and 0.33 at the median. 9144d1dc gave 0.31, 0.97, 0.95, 0.78, 0.92 and 0.65 while the host was quiet, and 0.50, 0.31 and 0.53 while it was busy.
+So the median is 0.85 on a quiet machine, and 0.65 over all nine, against a target of 0.7. The one slow run of the first six was not traced.
+
 With 1,000 to 2,500 partitions a worker has only three to six reruns, and the gain was within the noise.

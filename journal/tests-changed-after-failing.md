@@ -1195,7 +1195,7 @@ The outside check changed in three places, each after [a complaint that was its 
 | `test_a_rarer_mix_of_types_is_refused` | A median of durations is now answered | That case is gone, and other tests hold the answer against DuckDB |
 | `every_function_has_a_case` | Lambdas brought an internal function | It is listed as internal |
 | `a_heavy_replay_waits_for_another_but_not_for_ever` | The test. Its heavy file was all spaces, and a blank log file is now refused | The file begins with `{}`. It is as heavy, with the same assertions |
-| `test_the_reruns_of_a_join_share_their_requests...`, while it was being written | The test. With only 125 reruns, a round of requests for each worker and each thief came to 6.2 for each rerun, at a load of 95 | The job has three times the tasks, and the same limit of 6. A tester then showed that this was less strict: its original still failed, at 6.0 to 7.2. The engine shared out one repair several times, and that is mended. The test runs with both sizes |
+| `test_the_reruns_of_a_join_share_their_requests...`, while it was being written | The test. With only 125 reruns, a round of requests for each worker and each thief came to 6.2 for each rerun, at a load of 95 | The job has three times the tasks, and the same limit of 6. A tester then showed that this was less strict: its original still failed, at 6.0 to 7.2. The engine shared out one repair several times, and that is mended. The test runs with both sizes. A second tester found it still a little looser, since it stops counting at 90% of the reruns, and saw the original pass three times of three |
 
 ## Tests that flipped with the rules that fail closed
 

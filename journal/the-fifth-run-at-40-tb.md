@@ -70,6 +70,19 @@ By `perf` on one worker of trial 0, for 15 s of the scan and 12 of the join. Sto
 
 zstd is still a fifth of the core in the scan. In the join the probe has 7%, and the kernel's clearing of fresh pages for the task 5%. Nothing else has over 4%. Packets were of 47 KB on average as they came in during the scan, and 34 KB in the join.
 
+## On one machine, against cffc6036
+
+9144d1dc and cffc6036 took turns for three rounds, on an EPYC that ran nothing else. Its host was busy in the last round of 9144d1dc. [The benchmarks](../docs/benchmarks.md#against-duckdb) have the nightly job: 3.49 s against 3.75,
+or 3.9 times DuckDB's speed against 3.4, where the target is 4.5. That includes all that the fixes since cffc6036 cost it.
+
+| By round | cffc6036 | 9144d1dc |
+|---|---|---|
+| A hot hub, over the uniform twin | 0.98, 0.95, 0.99 | 0.86, 0.98, 1.12 |
+| Two workers of 512 MiB, s | 25.8, 25.3, 25.5 | 22.5, 23.0, 25.5 |
+| Their peak, MiB | 360, 368, 370 | 354, 356, 371 |
+
+The job keeps 14.3 of its 16 cores busy, so 4.5 needs about 13% less CPU. The scan's lanes were to give most of that, and give it only on a Xeon. Small disks were not timed here.
+
 ## What went wrong with the method
 
 Trial 3 was first started while the head still served the run before. Other machines left their markers there, so the head refused the new run's name, and 462 machines idled for three minutes.
